@@ -2,10 +2,12 @@
 
 import pytest
 
-from nobleflow.protocol.worker import Refused
+from nobleflow.protocol.worker import Hello, Refused
 from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.test_admission import OTHER_WALLET_ID
 from tests.simulation.test_invalid_output import list_quarantined_ids
+from tests.simulation.test_stall_timing import pause_routers
 
 LONG_PROMPT_LENGTH = 20_000
 
@@ -177,3 +179,44 @@ def test_long_prompt_reaches_a_worker_while_any_coordinator_is_cut_off(router_in
     cluster.advance_time(0.9)
 
     assert affected_workers
+
+
+def test_prompts_that_wait_for_a_permit_survive_a_pause_of_their_router():
+    cluster = SimulatedCluster().start(6)
+    replace_long_preparations(cluster, lambda worker, job, prepare: worker.machine.call_later(0.3, prepare, job))
+    router, fields = cluster.routers[0], {"answer_length": 2000, "max_tokens": 2000}
+    clients = [cluster.open_stream(router=router, prompt_length=LONG_PROMPT_LENGTH, **fields) for _ in range(16)]
+    cluster.advance_time(0.5)
+    assert sum(bool(client.receipt) for client in clients) > 4
+
+    for index in range(200):
+        request = cluster.build_request(wallet_id=OTHER_WALLET_ID, **fields)
+        cluster.schedule_action(index / 10, cluster.send_request, request, cluster.routers[1 + index % 2])
+    pause_routers(cluster, [router], 2)
+    cluster.advance_time(18)
+
+    assert not [client.end for client in clients if client.receipt and client.end]
+
+
+@pytest.mark.parametrize("outcome", ["refusal", "disconnect", "earlier_release"])
+def test_cancelled_prompt_releases_its_permit_once_its_worker_can_report_no_harm(outcome):
+    def prepare_long_job(worker, job, _):
+        if outcome == "refusal":
+            worker.machine.call_later(0.4, worker.link.send_frame, Refused(job.receipt, "unknown_job"))
+        elif outcome == "disconnect":
+            worker.machine.call_later(0.4, worker.drop)
+
+    cluster = SimulatedCluster().start()
+    with pytest.MonkeyPatch.context() as patch:
+        if outcome == "earlier_release":
+            patch.setattr("nobleflow.worker.agent.Hello", lambda *fields, **_: Hello(*fields))
+        for _ in range(4):
+            cluster.add_worker()
+        cluster.advance_time(2)
+    affected_workers = replace_long_preparations(cluster, prepare_long_job)
+    client = cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+    cluster.run_until(lambda: client.receipt and affected_workers)
+    client.cancel()
+    cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
+
+    cluster.run_until(lambda: len(affected_workers) > 1, timeout_seconds=1.5)

@@ -81,6 +81,8 @@ class Hello(Frame, tag="hello"):
     """Further slots that only warm standbys may take."""
     outlasts_refusals: bool = False
     """One router's permanent refusal does not end it, so it may be told of routers that lack its model."""
+    answers_stopped_jobs: bool = False
+    """It answers the `Prepare` of a long request even after `Stop`."""
 
 
 class Accepted(Frame, tag="accepted"):

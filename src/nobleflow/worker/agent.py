@@ -123,6 +123,10 @@ class WorkerAgent:
         if self.jobs.get(job.receipt) is job:
             self._remove_job(job)
 
+    def handle_harmless_job(self, job: Job) -> None:
+        if job.receipt not in self.jobs:  # Otherwise the router would take it for the answer to a later `Prepare`.
+            self._link.send(Refused(job.receipt, "unknown_job"))
+
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
         self._reporter.handle_step(has_tokens, is_urgent)
 
@@ -145,6 +149,7 @@ class WorkerAgent:
             [job.get_status() for job in self.jobs.values()],
             profile.standby_slot_count,
             outlasts_refusals=True,
+            answers_stopped_jobs=True,
         )
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
@@ -178,6 +183,7 @@ class WorkerAgent:
         elif isinstance(frame, Assign):
             self._assign_job(frame)
         elif isinstance(frame, Stop) and frame.receipt in self.jobs:
+            self.jobs[frame.receipt].is_stopped = True
             self._remove_job(self.jobs[frame.receipt])
         elif isinstance(frame, ClaimResult):
             self._claims.handle_result(frame)

@@ -80,6 +80,9 @@ class GeneratorListener(Protocol):
     def handle_harmful_job(self, job: Job) -> None:
         """The back end crashed or is blocked, and `job`, which may have been removed, may be the cause."""
 
+    def handle_harmless_job(self, job: Job) -> None:
+        """`job` has a long request and was stopped before its acceptance. No report of harm will follow."""
+
     def handle_step(self, has_tokens: bool, is_urgent: bool) -> None:
         """A step ended, started, or both, and the generator has updated its jobs.
 

@@ -97,6 +97,8 @@ class LlamaGenerator:
             asyncio.get_running_loop().call_later(remaining_seconds, self._expire_tokenization, job)
         else:
             self._cancel_tokenization(job)
+            if job.is_stopped and not job.is_accepted and is_long_request(job.request_bytes):
+                self._listener.handle_harmless_job(job)
 
     def _expire_tokenization(self, job: Job) -> None:
         if job in self._harm_deadlines and not self._tokenizations[job].done():
@@ -151,6 +153,8 @@ class LlamaGenerator:
         """Apply the cancellation that `remove_job` has deferred, if any."""
         self._harm_deadlines.pop(job, None)
         if job not in self._jobs:
+            if job.is_stopped:
+                self._listener.handle_harmless_job(job)
             raise asyncio.CancelledError
 
     async def _accept_job(self, job: Job) -> None:

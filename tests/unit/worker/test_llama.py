@@ -322,9 +322,16 @@ async def test_stopped_long_prompt_is_reported_only_if_it_still_blocks_the_serve
     await start_blocked_tokenization(router, server, "harmful", "acgt" * 7000)
     router.deliver(Stop("harmful"))
 
-    await wait_until(lambda: router.list_frames(Refused))
+    await wait_until(lambda: len(router.list_frames(Refused)) > 1)
 
-    assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
+    assert router.list_frames(Refused) == [Refused("valid", "unknown_job"), Refused("harmful", "failed", 0, True)]
+
+
+async def test_long_prompt_that_is_stopped_before_its_tokenization_is_answered(router):
+    router.prepare("a", request=GenerationRequest(messages=[ChatMessage("user", "word " * 7000)]))
+    router.deliver(Stop("a"))
+
+    assert router.list_frames(Refused) == [Refused("a", "unknown_job")]
 
 
 async def test_job_of_a_hung_server_is_reported_neither_as_preparing_nor_as_harmful(router, server):

@@ -44,7 +44,7 @@ class SlotQuery(NamedTuple):
 class Candidates:
     __slots__ = (
         "_context",
-        "_harm_report_deadline",
+        "_harm_report_deadlines",
         "_permit",
         "_query",
         "_searched_since",
@@ -64,7 +64,8 @@ class Candidates:
         self._searched_since = inf
         self._permit: PromptPermit | None = None
         """Set for a long prompt until a worker accepts it."""
-        self._harm_report_deadline = -inf
+        self._harm_report_deadlines: dict[str, float] = {}
+        """By worker, for the stopped jobs that were prepared under the permit."""
         if is_long_request(request_bytes := len(stream.request.generation_request)) and not stream.assignments:
             request = RequestPermit(stream.receipt, stream.request.wallet_id, self.pool_key, request_bytes, 1)
             self._permit = PromptPermit(context.histories.permits, request)
@@ -79,14 +80,19 @@ class Candidates:
 
     @property
     def awaits_permit(self) -> bool:
-        return bool(self.jobs) and not self.may_prepare and not self.is_permit_denied
+        """A stream that lost its slot before any worker got its prompt also waits, for the next free slot."""
+        if self._permit is None or self.is_permit_denied:
+            return False
+        if self.jobs:
+            return not self.may_prepare
+        return not self._harm_report_deadlines and self.may_get_used_slot()
 
     def review_permit(self, now: float) -> None:
         """A stream without a slot gives its permit up, because the streams that wait for it may hold all slots."""
         if (permit := self._permit) is None:
             return
         if any(job.is_accepted for job in self.jobs):
-            permit.release_request(-inf, now, is_accepted=True)
+            permit.release_request({}, now, is_accepted=True)
             self._permit = None
         elif self.jobs:
             worker_count = self._context.directory.count_workers(self.pool_key)
@@ -94,7 +100,7 @@ class Candidates:
                 for job in self.jobs:
                     job.send_classify(Priority.HANDOFF)  # As `Prepare` would. An admission's slot can be preempted.
         elif self.is_search_exhausted(now):
-            permit.release_request(self._harm_report_deadline, now, is_accepted=False)
+            permit.release_request(self._harm_report_deadlines, now, is_accepted=False)
 
     @property
     def is_active(self) -> bool:
@@ -151,7 +157,8 @@ class Candidates:
     def stop_job(self, job: JobProxy) -> None:
         self.jobs.remove(job)
         job.send_stop()
-        self._harm_report_deadline = max(self._harm_report_deadline, job.harm_report_deadline)
+        if self._permit and job.is_prepared:
+            self._harm_report_deadlines[job.worker_id] = job.harm_report_deadline
 
     def stop_all(self, now: float) -> None:
         self.cancel_search()
@@ -160,7 +167,7 @@ class Candidates:
                 self.record_failure(job, now)
             self.stop_job(job)
         if self._permit:
-            self._permit.release_request(self._harm_report_deadline, now, is_accepted=False)
+            self._permit.release_request(self._harm_report_deadlines, now, is_accepted=False)
 
     # The search.
 

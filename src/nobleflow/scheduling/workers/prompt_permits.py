@@ -4,7 +4,7 @@ Such a prompt can crash a tokenizer, and concurrent ones would reach every worke
 process coordinates each wallet. Its state is soft: a leader that gets no reply proceeds without a permit.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
 from typing import Literal
@@ -42,13 +42,16 @@ class ReleasePermit(RelayMessage, tag="p_release"):
     """A worker has accepted the prompt, which disproves the reports of harm."""
     delay_seconds: float = 0.0
     """For how long the worker of a stopped job may still report harm."""
+    worker_ids: tuple[str, ...] = ()
+    """Of those jobs. The delay ends once each has a `ReportPreparation`."""
 
 
-class ReportHarm(RelayMessage, tag="p_harm"):
-    """From a registry, which also gets the reports that follow the stream's end."""
+class ReportPreparation(RelayMessage, tag="p_preparation"):
+    """A worker has answered `Prepare`, or never will. From its registry, which outlasts the stream's end."""
 
     receipt: str
     worker_id: str
+    is_harmful: bool
 
 
 class PermitReply(RelayMessage, tag="p_reply"):
@@ -56,7 +59,7 @@ class PermitReply(RelayMessage, tag="p_reply"):
     state: PermitState
 
 
-PermitMessage = RequestPermit | ReleasePermit | ReportHarm | PermitReply
+PermitMessage = RequestPermit | ReleasePermit | ReportPreparation | PermitReply
 
 
 @dataclass(slots=True)
@@ -65,6 +68,9 @@ class _Lease:
     leader_id: ProcessId
     expires_at: float = inf
     harmed_worker_ids: set[str] = field(default_factory=set)
+    reported_worker_ids: set[str] = field(default_factory=set)
+    stopped_worker_ids: tuple[str, ...] = ()
+    """Set by the leader's release."""
 
 
 @dataclass(slots=True)
@@ -101,13 +107,17 @@ class PermitCoordinator:
         if isinstance(message, RequestPermit):
             self._renew_lease(sender_id, message, now)
         elif lease := self._leases.get(message.receipt):
-            if isinstance(message, ReportHarm):
-                lease.harmed_worker_ids.add(message.worker_id)
+            if isinstance(message, ReportPreparation):
+                lease.reported_worker_ids.add(message.worker_id)
+                if message.is_harmful:
+                    lease.harmed_worker_ids.add(message.worker_id)
             elif message.is_accepted:
                 lease.harmed_worker_ids.clear()
                 self._remove_lease(lease, now)
             else:
-                lease.expires_at = now + message.delay_seconds
+                lease.expires_at, lease.stopped_worker_ids = now + message.delay_seconds, message.worker_ids
+            if lease.stopped_worker_ids and lease.reported_worker_ids.issuperset(lease.stopped_worker_ids):
+                lease.expires_at = now
         return False
 
     def expire_leases(self, read_at: float, now: float) -> None:
@@ -118,7 +128,7 @@ class PermitCoordinator:
         queue = self._queues.setdefault((request.wallet_id, request.pool_key), _Queue())
         if (lease := self._leases.get(request.receipt)) is None:
             lease = self._leases[request.receipt] = queue.waiting[request.receipt] = _Lease(request, leader_id)
-        lease.request, lease.leader_id = request, leader_id
+        lease.request, lease.leader_id, lease.stopped_worker_ids = request, leader_id, ()
         lease.expires_at = now + _LEASE_SECONDS * self.outbox.timeout_factor
         self._grant_permits(queue)
         self._send_reply(lease, queue, now)
@@ -187,11 +197,13 @@ class PromptPermit:
             self.state = state
         return self.state != previous_state
 
-    def release_request(self, report_deadline: float, now: float, *, is_accepted: bool) -> None:
-        """A worker may report harm until `report_deadline`, and its registry's message may be later than this one."""
+    def release_request(self, report_deadlines: Mapping[str, float], now: float, *, is_accepted: bool) -> None:
+        """Each worker may report harm until its deadline, and its registry's message may be later than this one."""
         request = self._request
         if self._coordinator.local_permits.pop(request.receipt, None):
+            worker_ids = tuple(worker_id for worker_id, deadline in report_deadlines.items() if deadline > now)
+            report_deadline = max(report_deadlines.values(), default=now)
             delay_seconds = max(report_deadline - now, _REPEAT_SECONDS if self.state == "granted" else 0.0)
-            release = ReleasePermit(request.receipt, is_accepted, delay_seconds)
+            release = ReleasePermit(request.receipt, is_accepted, delay_seconds, worker_ids)
             self._coordinator.send_to_coordinator(request.wallet_id, release)
             self.state = None

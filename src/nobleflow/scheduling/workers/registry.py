@@ -33,7 +33,6 @@ from nobleflow.scheduling.messages import (
     ExtendJob,
     JobMessage,
     PrepareJob,
-    Priority,
     QuarantineWorker,
     RegistryMessage,
     RelayRuns,
@@ -61,8 +60,8 @@ _MOVE_INTERVAL_SECONDS = 1.0
 _MAX_IGNORED_MOVES = 6
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _MAX_UNUSABLE_SHARE = 0.1
-_ADMISSION_SEARCH_SECONDS = REATTACHMENT_TIMEOUT_SECONDS
-"""The request may have been accepted while its `PrepareJob` is delayed. By then its search keeps a slot free."""
+_HOLD_SEARCH_SECONDS = REATTACHMENT_TIMEOUT_SECONDS
+"""An accepted stream's `PrepareJob` may be delayed or await a permit. By then its search keeps a slot free."""
 _OTHER_MODEL = ModelConfig("(other)", "", 2)
 
 
@@ -136,6 +135,7 @@ class WorkerRegistry:
             return
         session.is_closed = True
         session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
+        session.abandon_harm_reports()
         session.pool.remove_worker(session.worker)
         if not keeps_jobs and not self.slots.is_draining:
             session.pool.record_loss(session.worker, self._context.clock.monotonic())
@@ -331,8 +331,8 @@ class WorkerRegistry:
                     worker.row.needs_review = True
 
     def _renew_lease(self, session: WorkerSession, job: Job, now: float) -> None:
-        hold_seconds = _ADMISSION_SEARCH_SECONDS if job.priority is Priority.ADMISSION else 0.0
-        if job.lease.get_search_seconds(now) > (_ABANDON_AFTER_SEARCH_SECONDS if job.is_prepared else hold_seconds):
+        timeout_seconds = _ABANDON_AFTER_SEARCH_SECONDS if job.is_prepared else _HOLD_SEARCH_SECONDS
+        if job.lease.get_search_seconds(now) > timeout_seconds:
             session.stop_job(job, now)
             return
         if not self._context.leases.skip_renewal(job.lease, now):

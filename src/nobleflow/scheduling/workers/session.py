@@ -37,7 +37,7 @@ from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.detector import FailureDetector
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.job_table import JobTable
-from nobleflow.scheduling.workers.prompt_permits import ReleasePermit, ReportHarm
+from nobleflow.scheduling.workers.prompt_permits import ReleasePermit, ReportPreparation
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
 INITIAL_HOLD_PERIOD_SECONDS = 30.0
@@ -68,6 +68,7 @@ class WorkerSession:
         self._long_prompt_wallet_ids: dict[str, str] = {}
         """By receipt, for each long `Prepare` without an answer. An entry outlasts its job."""
         self.outlasts_refusals = hello.outlasts_refusals
+        self._answers_stopped_jobs = hello.answers_stopped_jobs
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
@@ -99,8 +100,9 @@ class WorkerSession:
     def receive_accepted(self, accepted: Accepted, now: float) -> None:
         worker = self.worker
         job = worker.jobs.get(accepted.receipt)
-        if (wallet_id := self._long_prompt_wallet_ids.pop(accepted.receipt, None)) and job is None:
+        if job is None and (wallet_id := self._long_prompt_wallet_ids.pop(accepted.receipt, None)):
             self._context.histories.permits.send_to_coordinator(wallet_id, ReleasePermit(accepted.receipt, True))
+        self._report_preparation(accepted.receipt)
         if job is None or not job.is_prepared or job.is_accepted:
             return
         if accepted.prompt_token_count >= self.pool.model.context_tokens:
@@ -131,11 +133,9 @@ class WorkerSession:
 
     def receive_refused(self, refused: Refused, now: float) -> None:
         is_harmful = refused.is_harmful and refused.reason == "failed"
-        if (wallet_id := self._long_prompt_wallet_ids.pop(refused.receipt, None)) and is_harmful:
-            report = ReportHarm(refused.receipt, self.worker.worker_id)
-            self._context.histories.permits.send_to_coordinator(wallet_id, report)
+        self._report_preparation(refused.receipt, is_harmful=is_harmful)
         job = self.worker.jobs.get(refused.receipt)
-        if job is None:
+        if job is None or not job.is_prepared:
             return
         if refused.reason in ("invalid_prompt", "invalid_request", "failed"):
             # The request may be at fault, so the worker stays available for other streams.
@@ -146,6 +146,16 @@ class WorkerSession:
         self.jobs.remove_job(job)
         # The refusal may answer an earlier Prepare for this receipt, while the worker accepts the latest one.
         self.connection.send_frame(Stop(job.receipt))
+
+    def abandon_harm_reports(self) -> None:
+        """The connection is closed, so no permit may wait for an answer on it."""
+        for receipt in list(self._long_prompt_wallet_ids):
+            self._report_preparation(receipt)
+
+    def _report_preparation(self, receipt: str, *, is_harmful: bool = False) -> None:
+        if wallet_id := self._long_prompt_wallet_ids.pop(receipt, None):
+            report = ReportPreparation(receipt, self.worker.worker_id, is_harmful)
+            self._context.histories.permits.send_to_coordinator(wallet_id, report)
 
     def restore_job(self, status: JobStatus, now: float) -> None:
         """Adopt a job from an earlier connection, and search for its leader."""
@@ -265,6 +275,8 @@ class WorkerSession:
         worker, outbox = self.worker, self._context.outbox
         if job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
+            if not self._answers_stopped_jobs:
+                self._report_preparation(job.receipt)
         self.jobs.remove_job(job)
         if worker.is_overdue and worker.used_slot_count == worker.held_slot_count:
             worker.is_overdue = False  # Its reports arrived without steps, which no network causes.
