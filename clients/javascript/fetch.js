@@ -7,6 +7,7 @@ const WHOLE_ANSWER_HEDGE_MS = 10000;
 // The SDK waits at most 8 s before it repeats a call that got no response.
 const FAILED_CALL_RETENTION_MS = 10000;
 const REPORT_BACKOFF_MS = 1000;
+const EXIT_TIMEOUT_MS = 1000;
 const ROUTE_PATTERN = /\/(chat\/completions|responses|models)(\/.*)?$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
@@ -23,6 +24,20 @@ export function createFetch(options) {
   };
 }
 
+const exitCallbacks = new Set();
+const runExitCallbacks = () => exitCallbacks.forEach((callback) => callback(true));
+
+/** Does not keep Node.js running. If the program has nothing left to do, `callback` runs early, with `isExiting`. */
+function runAfterDelayOrAtExit(callback, delayMs) {
+  const runOnce = (isExiting = false) => {
+    if (exitCallbacks.delete(runOnce)) callback(isExiting);
+    if (!exitCallbacks.size) globalThis.process?.off?.("beforeExit", runExitCallbacks);
+  };
+  if (!exitCallbacks.size) globalThis.process?.on?.("beforeExit", runExitCallbacks);
+  exitCallbacks.add(runOnce);
+  setTimeout(runOnce, delayMs).unref?.();
+}
+
 /** Tells the SDK's retry how the call that it repeats has failed. Identical calls are interchangeable. */
 class FailedCalls {
   #entries = new Set();
@@ -30,7 +45,7 @@ class FailedCalls {
   /** `entry` has the retry's `identity`, and the `key` to continue with or the `error` that ended all attempts. */
   addCall(entry, handleMissingRetry) {
     this.#entries.add(entry);
-    setTimeout(() => this.#entries.delete(entry) && handleMissingRetry(), FAILED_CALL_RETENTION_MS).unref?.();
+    runAfterDelayOrAtExit((isExiting) => this.#entries.delete(entry) && handleMissingRetry(isExiting), FAILED_CALL_RETENTION_MS);
   }
 
   takeCall(identity) {
@@ -57,6 +72,7 @@ class Call {
   #ownsKey;
   #attemptCount = 0;
   #closure = new AbortController();
+  #exitSignal = null;
   #isStreaming = false;
   #isFinished = false;
   #receipt = null;
@@ -108,7 +124,7 @@ class Call {
       return new Response(body, response);
     } catch (error) {
       const entry = { identity: this.#describeIdentity(1), key, error: signal?.aborted ? null : error };
-      this.#pool.failedCalls.addCall(entry, () => this.#reportCloseByKey(true));
+      this.#pool.failedCalls.addCall(entry, (isExiting) => this.#reportCloseByKey(true, isExiting));
       // An abort may be the SDK's timeout. After a failed attempt, its retry might not arrive before the cancellation.
       if (signal?.aborted && this.#attemptCount === 1) this.#reportCloseByKey(false);
       throw error;
@@ -228,7 +244,8 @@ class Call {
   };
 
   /** A response may have been in flight. Without the attempt's number, the report lets a retry continue the stream. */
-  #reportCloseByKey(isFinal) {
+  #reportCloseByKey(isFinal, isExiting = false) {
+    if (isExiting) this.#exitSignal = AbortSignal.timeout(EXIT_TIMEOUT_MS);
     const headers = new Headers(this.#headers);
     if (!isFinal) headers.delete("Nobleflow-Attempt");
     if (this.#cancelsOnClose && this.#fields?.stream) this.#sendReport("/v1/streams/close", headers, isFinal ? this.#pool.retryTimeoutMs : 0);
@@ -239,7 +256,7 @@ class Call {
     const deadline = performance.now() + timeoutMs;
     const { urls, idleTimeoutMs, fetch } = this.#pool;
     for (const routerUrl of new Set([this.#failover.routerUrl, ...urls])) {
-      const init = { ...this.#init, method: "POST", headers, body: null, signal: AbortSignal.timeout(idleTimeoutMs) };
+      const init = { ...this.#init, method: "POST", headers, body: null, signal: this.#exitSignal ?? AbortSignal.timeout(idleTimeoutMs) };
       const response = await fetch(`${routerUrl}${path}`, init).catch(() => null);
       await response?.arrayBuffer().catch(() => null);
       if (response?.status < 500) return;

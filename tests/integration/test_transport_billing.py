@@ -1,7 +1,8 @@
 """A call that times out or is closed costs the same with our SDK transports as without them."""
 
 import asyncio
-from contextlib import suppress
+import sys
+from contextlib import asynccontextmanager, suppress
 from urllib.parse import urlsplit
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from nobleflow.protocol.ledger import ListReceipts
 from tests.integration.probe import Probe, ProbeFactory
 from tests.integration.test_openai_sdks import read_journal_text
+from tests.javascript import SCRIPT_DIRECTORY
 from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
 
 pytestmark = pytest.mark.parametrize("language", LANGUAGES)
@@ -51,13 +53,9 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
     await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, stream=True, timeout_seconds=5, max_retries=0))
 
 
-@pytest.mark.parametrize("is_hedged", [False, True])
-async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
-    start_probe: ProbeFactory, language: str, is_hedged: bool
-) -> None:
-    """The report of a hedged call waits for a retry, so a second call keeps the program running."""
-    probe = await start_probe(balance=1000, worker_count=2)
-    cluster = probe.cluster
+@asynccontextmanager
+async def start_discarding_proxy(cluster):
+    """Yield the URL of a proxy that discards the responses of chat completions."""
     router_url = urlsplit(cluster.router_urls[0])
 
     async def copy_bytes(reader, writer, is_discarded=False):
@@ -75,7 +73,17 @@ async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
         )
 
     async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as proxy:
-        proxy_url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        yield f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+
+
+@pytest.mark.parametrize("is_hedged", [False, True])
+async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
+    start_probe: ProbeFactory, language: str, is_hedged: bool
+) -> None:
+    """The report of a hedged call waits for a retry, so a second call keeps the program running."""
+    probe = await start_probe(balance=1000, worker_count=2)
+    cluster = probe.cluster
+    async with start_discarding_proxy(cluster) as proxy_url:
         call = Call(1000, stream=True, timeout_seconds=2, max_retries=0)
         calls = [call, Call(2000, timeout_seconds=13, max_retries=0)] if is_hedged else [call]
         options = {} if is_hedged else {"hedge_after_seconds": 30}
@@ -84,3 +92,52 @@ async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
     assert results == [TIMEOUT_ERRORS[language]] * len(calls)
     [reservation] = (await cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))).receipts
     assert (await probe.wait_for_settlement(reservation.receipt))["charged"] < call.max_tokens
+
+
+JAVASCRIPT_PROGRAM = """
+import OpenAI from "openai";
+import { createFetch } from "../fetch.js";
+const [url, apiKey, model] = process.argv.slice(1);
+const client = new OpenAI({ apiKey, fetch: createFetch({ routerUrls: [url] }), baseURL: url });
+const body = { model, messages: [{ role: "user", content: "Hello" }], stream: true, ignore_eos: true };
+await client.chat.completions.create(body, { signal: AbortSignal.timeout(2000) }).catch(() => null);
+"""
+PYTHON_PROGRAM = """
+import asyncio, contextlib, signal, sys, openai
+from nobleflow.client.openai import create_async_http_client, create_http_client
+url, api_key, model, mode = sys.argv[1:]
+url = url.replace("127.0.0.1", "localhost")  # A host name needs the executor, which stops at exit.
+options = dict(api_key=api_key, base_url=url, max_retries=0, timeout=30 if mode == "interrupt" else 2)
+body = dict(model=model, messages=[{"role": "user", "content": "Hello"}], stream=True, extra_body={"ignore_eos": True})
+with contextlib.suppress(openai.APITimeoutError, KeyboardInterrupt):
+    if mode == "async":
+        client = openai.AsyncOpenAI(http_client=create_async_http_client([url]), **options)
+        asyncio.run(client.chat.completions.create(**body))
+    else:
+        client = openai.OpenAI(http_client=create_http_client([url]), **options)
+        create_completion = client.chat.completions.create
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.alarm(2 if mode == "interrupt" else 0)
+        create_completion(**body)
+if mode == "interrupt":
+    client.close()
+"""
+
+
+async def test_program_that_ends_after_a_call_without_a_response_cancels_it(start_probe: ProbeFactory, language: str):
+    probe = await start_probe(balance=100_000, worker_count=2)
+    cluster, wallet = probe.cluster, probe.wallet
+    command, modes = [sys.executable, "-c", PYTHON_PROGRAM], ["blocking", "async", "interrupt"]
+    if language == "javascript":
+        command, modes = ["node", "--input-type=module", "--eval", JAVASCRIPT_PROGRAM], ["abort"]
+
+    async with start_discarding_proxy(cluster) as proxy_url:
+        for mode in modes:
+            arguments = proxy_url, wallet.api_key, cluster.model, mode
+            process = await asyncio.create_subprocess_exec(*command, *arguments, cwd=SCRIPT_DIRECTORY)
+            assert await process.wait() == 0
+
+    reservations = (await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))).receipts
+    assert len(reservations) == len(modes)
+    for reservation in reservations:
+        await probe.wait_for_settlement(reservation.receipt)

@@ -6,10 +6,13 @@ Every request goes to the routers, whatever the SDK's `base_url`. See docs/opena
 """
 
 import asyncio
+import atexit
+import concurrent.futures.thread  # noqa: F401  Its exit handler must be registered before `_finish_reports_at_exit`.
 import contextlib
 import itertools
 import os
 import ssl
+import threading
 from collections import deque
 from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import cache, partial
@@ -40,6 +43,10 @@ _ReadResult = httpx2.Response | list[bytes] | None
 
 _report_tasks: set[asyncio.Task[None]] = set()
 """The event loop keeps only weak references to its tasks."""
+_starting_calls: dict[asyncio.Future[None], asyncio.Task[object] | None] = {}
+"""Each future is done once its task's call has a response or a report."""
+_blocking_reports: dict[asyncio.Task[None], tuple[asyncio.Event, threading.Thread]] = {}
+"""The entries of `RouterTransport._close_reports` that belong to blocking calls, each with the caller's thread."""
 
 
 class TransportOptions(TypedDict, total=False):
@@ -91,10 +98,11 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
             self._blocking_clients.setdefault(pid, (_start_shared_thread(pid), self._create_client()))
         thread, client = self._blocking_clients[pid]
         events: _EventStream | None = None
+        calling_thread = threading.current_thread()
 
         async def start_call() -> httpx2.Response:
             nonlocal events
-            response, events = await self._start_call(client, request)
+            response, events = await self._start_call(client, request, calling_thread)
             return _wrap_response(response, _BlockingEventStream(thread, events) if events else None)
 
         async def close_events() -> None:
@@ -120,22 +128,19 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         await self._close_client(self._async_client)
 
     async def _close_client(self, client: httpx2.AsyncClient) -> None:
-        tasks = [task for task in list(self._close_reports) if task.get_loop() is asyncio.get_running_loop()]
-        for task in tasks:
-            self._close_reports[task].set()
         try:
-            if tasks:
-                await asyncio.wait(tasks, timeout=_CLOSE_TIMEOUT_SECONDS)
+            await _wait_for_cancelled_calls()
+            await _finish_reports(self._close_reports.copy())
         finally:
-            for task in tasks:
-                task.cancel()
             await client.aclose()
 
     async def _start_call(
-        self, client: httpx2.AsyncClient, request: httpx2.Request
+        self, client: httpx2.AsyncClient, request: httpx2.Request, calling_thread: threading.Thread | None = None
     ) -> tuple[httpx2.Response, "_EventStream | None"]:
         call = OpenAiCall(self._pool, self._timed_out_calls, request)
         events = _EventStream(client, call)
+        completion = asyncio.get_running_loop().create_future()
+        _starting_calls[completion] = asyncio.current_task()
         try:
             response = await events.read_response()
         except (Exception, asyncio.CancelledError) as error:
@@ -146,14 +151,56 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
                 task = asyncio.create_task(_report_close(client, call, is_final))
                 self._close_reports[task] = is_final
                 task.add_done_callback(self._close_reports.pop)
+                if calling_thread:
+                    _blocking_reports[task] = is_final, calling_thread
+                    task.add_done_callback(_blocking_reports.pop)
             raise
+        finally:
+            del _starting_calls[completion]
+            completion.set_result(None)
         return response, events if is_event_stream(response) else None
 
 
 @cache
 def _start_shared_thread(pid: int) -> LoopThread:
     """All transports of a process share one thread, since frameworks create many and close none."""
-    return LoopThread()
+    thread = LoopThread()
+    # The handlers of `atexit` run after the shutdown of the executor that resolves host names.
+    with contextlib.suppress(RuntimeError):  # The main thread has already ended.
+        getattr(threading, "_register_atexit", atexit.register)(_finish_reports_at_exit, thread)
+    return thread
+
+
+def _finish_reports_at_exit(thread: LoopThread) -> None:
+    """A thread that outlives the main one may still retry its call, so its report is not sent early."""
+
+    async def finish_reports() -> None:
+        await _wait_for_cancelled_calls()
+        running_threads = set(threading.enumerate()) - {threading.main_thread()}
+        entries = _blocking_reports.items()
+        await _finish_reports({task: event for task, (event, caller) in entries if caller not in running_threads})
+
+    thread.run_cleanup(finish_reports())
+
+
+async def _wait_for_cancelled_calls() -> None:
+    """After KeyboardInterrupt, the cancelled call has yet to add its report."""
+    loop, calls = asyncio.get_running_loop(), _starting_calls.copy().items()
+    if futures := [future for future, task in calls if task and task.cancelling() and future.get_loop() is loop]:
+        await asyncio.wait(futures, timeout=_CLOSE_TIMEOUT_SECONDS)
+
+
+async def _finish_reports(reports: dict[asyncio.Task[None], asyncio.Event]) -> None:
+    """Send those of `reports` that belong to the running loop, without waiting for the SDK's retries."""
+    tasks = [task for task in reports if task.get_loop() is asyncio.get_running_loop()]
+    for task in tasks:
+        reports[task].set()
+    try:
+        if tasks:
+            await asyncio.wait(tasks, timeout=_CLOSE_TIMEOUT_SECONDS)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingEventStream | None") -> httpx2.Response:
@@ -172,9 +219,18 @@ async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, 
 
 
 async def _report_close(client: httpx2.AsyncClient, call: OpenAiCall, is_final: asyncio.Event) -> None:
-    with contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(is_final.wait(), _RETRY_WINDOW_SECONDS)
-    await _send_report(client, call, list(call.list_close_reports()))
+    requests: list[httpx2.Request] = []
+    try:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_RETRY_WINDOW_SECONDS):
+                await is_final.wait()
+        requests += call.list_close_reports()
+        await _send_report(client, call, requests)
+    except asyncio.CancelledError:  # `asyncio.run` cancels the remaining tasks, and then waits for them.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
+                await _send_until_answered(client, requests or list(call.list_close_reports()))
+        raise
 
 
 async def _send_report(client: httpx2.AsyncClient, call: OpenAiCall, requests: list[httpx2.Request]) -> None:
