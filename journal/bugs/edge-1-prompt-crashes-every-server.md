@@ -22,7 +22,8 @@ Before it disconnects, a worker refuses with `is_harmful` the jobs whose input w
 widens no round, and four of them within 64 tokens end the search. While four workers count against a wallet, for 15
 minutes, its requests of at least half that size get 429.
 
-The shortest word that crashed the server had 27,000 letters. So a prompt above 16 KiB needs a permit until a worker has
+The shortest word that crashed the server had 27,000 letters with stacks of 8 MiB. So a prompt above 16 KiB, or with a
+very long word ([permits-3](permits-3-short-prompts-crash-small-stacks.md)), needs a permit until a worker has
 accepted it. One process for each wallet grants one permit for every 20 workers, and at least one. A cancelled request
 keeps its permit until its worker answers or times out. The worker names every such prompt that its server was
 tokenizing, also a stopped one. If no worker accepts the prompt, even a single report counts.
@@ -51,7 +52,7 @@ workers that lie in a row can end a stream and limit its wallet. Speed was not m
 
 ## What remains
 
-Concurrent prompts have no common bound if they are short, or crash a server after their acceptance. No such prompt is
+Concurrent prompts have no common bound if they and their words are short, or crash a server after their acceptance. No such prompt is
 known, and permits until the first token would serialize a wallet's prefills. Workers of earlier releases send no
 report. A router that starts later does not know the limit, and a leader that cannot reach the coordinator needs no permit.
 

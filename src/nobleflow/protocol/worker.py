@@ -14,7 +14,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from nobleflow.protocol.generation import FingerprintParts, FinishReason, ModelConfig
+from nobleflow.protocol.generation import FingerprintParts, FinishReason, GenerationRequest, ModelConfig
 
 PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
@@ -292,6 +292,11 @@ TOKENS_KIND, PREFILL_KIND, EARLY_TOKENS_KIND = range(3)
 FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length")
 """By finish code."""
 
+_MAX_SHORT_REQUEST_BYTES = 16 << 10
+_BLOCK_LENGTH = 768
+"""A word of twice this length covers a block. 27,000 letters overflow a stack of 8 MiB, so 1,700 one of 512 KiB."""
+
+_decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
 _encode_msgpack = msgspec.msgpack.Encoder().encode
 decode_control_frame = msgspec.msgpack.Decoder(ControlFrame).decode
 decode_router_frame = msgspec.msgpack.Decoder(RouterFrame).decode
@@ -301,9 +306,17 @@ def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
     return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
 
 
-def is_long_request(request_bytes: int) -> bool:
-    """Whether the request may overflow a tokenizer's stack. The shortest known word that does has 27,000 letters."""
-    return request_bytes > 16 << 10
+def is_long_request(encoded_request: bytes | msgspec.Raw) -> bool:
+    """Whether the request or one of its words is so long that it may overflow a tokenizer's stack."""
+    if not _BLOCK_LENGTH < len(encoded_request) <= _MAX_SHORT_REQUEST_BYTES:
+        return len(encoded_request) > _MAX_SHORT_REQUEST_BYTES
+    try:
+        text = "".join(message.content for message in _decode_request(encoded_request).messages or ())
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False  # Workers refuse it before they tokenize.
+    blocks = (text[end - _BLOCK_LENGTH : end] for end in range(_BLOCK_LENGTH, len(text) + 1, _BLOCK_LENGTH))
+    # Pre-tokenizers also match a run of whitespace, or of line breaks and slashes, as one word.
+    return any(len(block.split(maxsplit=1)) <= 1 or not block.strip("\r\n/") for block in blocks)
 
 
 def compute_tokenization_timeout(request_bytes: int) -> float:

@@ -25,6 +25,7 @@ from nobleflow.protocol.worker import (
     RouterFrame,
     Stop,
     Welcome,
+    is_long_request,
 )
 from nobleflow.worker.claims import ClaimTracker
 from nobleflow.worker.interface import Dialer, Generator, Timer, Timers, WorkerObserver
@@ -209,7 +210,7 @@ class WorkerAgent:
             job = Job(frame.receipt, handle, request, frame.max_tokens, frame.prefix_token_ids)
             job.max_chunk_seconds, job.cache_scope = frame.max_chunk_seconds, frame.cache_scope
             job.is_standby = job.may_use_standby_slot = frame.is_standby
-            job.request_bytes = len(frame.request)
+            job.request_bytes, job.has_long_request = len(frame.request), is_long_request(frame.request)
             self.jobs[job.receipt] = job
             self._generator.prepare_job(job)
             if job.receipt in self.jobs and not job.is_accepted:

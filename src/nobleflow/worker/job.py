@@ -23,6 +23,7 @@ class Job:
     may_use_standby_slot: bool = False
     decodes: bool = False
     """It has an epoch, or was told to generate early."""
+    has_long_request: bool = False
     is_stopped: bool = False
     is_accepted: bool = False
 

@@ -12,7 +12,7 @@ from http import HTTPStatus
 
 import msgspec
 
-from nobleflow.protocol.worker import compute_tokenization_timeout, is_long_request
+from nobleflow.protocol.worker import compute_tokenization_timeout
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
@@ -97,7 +97,7 @@ class LlamaGenerator:
             asyncio.get_running_loop().call_later(remaining_seconds, self._expire_tokenization, job)
         else:
             self._cancel_tokenization(job)
-            if job.is_stopped and not job.is_accepted and is_long_request(job.request_bytes):
+            if job.is_stopped and not job.is_accepted and job.has_long_request:
                 self._listener.handle_harmless_job(job)
 
     def _expire_tokenization(self, job: Job) -> None:
@@ -139,7 +139,7 @@ class LlamaGenerator:
         deadline = time.monotonic() + compute_tokenization_timeout(job.request_bytes)
         # This reply separates a server that had already stopped from one that the job's first call crashes.
         await self._client.get_properties()
-        if is_long_request(job.request_bytes):
+        if job.has_long_request:
             self._harm_deadlines[job] = deadline
         try:
             token_ids = await self._client.tokenize_prompt(job.request, self._context_tokens)

@@ -45,6 +45,7 @@ class Candidates:
     __slots__ = (
         "_context",
         "_harm_report_deadlines",
+        "_has_worker_failure",
         "_permit",
         "_query",
         "_searched_since",
@@ -66,7 +67,9 @@ class Candidates:
         """Set for a long prompt until a worker accepts it."""
         self._harm_report_deadlines: dict[str, float] = {}
         """By worker, for the stopped jobs that were prepared under the permit."""
-        if is_long_request(request_bytes := len(stream.request.generation_request)) and not stream.assignments:
+        self._has_worker_failure = False
+        if not stream.assignments and is_long_request(stream.request.generation_request):
+            request_bytes = len(stream.request.generation_request)
             request = RequestPermit(stream.receipt, stream.request.wallet_id, self.pool_key, request_bytes, 1)
             self._permit = PromptPermit(context.histories.permits, request)
 
@@ -80,12 +83,12 @@ class Candidates:
 
     @property
     def awaits_permit(self) -> bool:
-        """A stream that lost its slot before any worker got its prompt also waits, for the next free slot."""
+        """A stream that lost its slot before any worker failed its prompt also waits, for the next free slot."""
         if self._permit is None or self.is_permit_denied:
             return False
         if self.jobs:
             return not self.may_prepare
-        return not self._harm_report_deadlines and self.may_get_used_slot()
+        return not self._has_worker_failure and self.may_get_used_slot()
 
     def review_permit(self, now: float) -> None:
         """A stream without a slot gives its permit up, because the streams that wait for it may hold all slots."""
@@ -134,6 +137,7 @@ class Candidates:
         """`job` will produce no token. The request may be the cause of a refusal, so that starts no quarantine."""
         refusal = job.refusal
         job.mark_failure_recorded()
+        self._has_worker_failure |= job.condition != "detached" and refusal != "preempted"
         if job.report and refusal in ("invalid_prompt", "invalid_request"):
             self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count)
         elif refusal == "harmful":

@@ -205,7 +205,7 @@ class WorkerSession:
         self.jobs.set_urgent(job, is_urgent=job.prefix_token_count > 0 and not job.is_standby)
         if not job.prefix_token_count and not job.is_standby:
             self.pool.record_new_stream(job, self.worker)
-        if is_long_request(len(command.generation_request)):
+        if is_long_request(command.generation_request):
             self._long_prompt_wallet_ids[job.receipt] = job.wallet_id
             if len(self._long_prompt_wallet_ids) > MAX_JOBS:
                 del self._long_prompt_wallet_ids[next(iter(self._long_prompt_wallet_ids))]
