@@ -181,8 +181,13 @@ def test_long_prompt_reaches_a_worker_while_any_coordinator_is_cut_off(router_in
     assert affected_workers
 
 
-def test_prompts_that_wait_for_a_permit_survive_a_pause_of_their_router():
-    cluster = SimulatedCluster().start(6)
+@pytest.mark.parametrize("pause_seconds", [2, 5])
+def test_prompts_that_wait_for_a_permit_survive_a_pause_of_their_router(pause_seconds):
+    cluster = SimulatedCluster().start()
+    cluster.ledger.create_wallet(OTHER_WALLET_ID, 10**9)
+    for index in range(6):  # Fast prefills leave the permit as the only cause of a wait.
+        cluster.add_worker(router=cluster.routers[1 + index % 2], prefill_tokens_per_second=200_000)
+    cluster.advance_time(2)
     replace_long_preparations(cluster, lambda worker, job, prepare: worker.machine.call_later(0.3, prepare, job))
     router, fields = cluster.routers[0], {"answer_length": 2000, "max_tokens": 2000}
     clients = [cluster.open_stream(router=router, prompt_length=LONG_PROMPT_LENGTH, **fields) for _ in range(16)]
@@ -191,8 +196,8 @@ def test_prompts_that_wait_for_a_permit_survive_a_pause_of_their_router():
 
     for index in range(200):
         request = cluster.build_request(wallet_id=OTHER_WALLET_ID, **fields)
-        cluster.schedule_action(index / 10, cluster.send_request, request, cluster.routers[1 + index % 2])
-    pause_routers(cluster, [router], 2)
+        cluster.schedule_action(index / 30, cluster.send_request, request, cluster.routers[1 + index % 2])
+    pause_routers(cluster, [router], pause_seconds)
     cluster.advance_time(18)
 
     assert not [client.end for client in clients if client.receipt and client.end]
