@@ -31,6 +31,7 @@ would invalidate a receipt that the caller may have.
 ## Cost
 
 One more record type in journal format 4. The repeat waits until the router has dropped a half-open streaming attempt.
+A tester (a model) measured 8.8 and 9.6 s for that, as buffers-3.
 
 A stream that already has a token stays billed by the token: its caller has acknowledged the receipt, and can read all
 that it pays for.
