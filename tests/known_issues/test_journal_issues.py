@@ -6,7 +6,7 @@ from nobleflow.protocol.identifiers import parse_receipt
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
-from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
+from tests.simulation.test_graceful_exits import assert_resumption, stop_concurrently, stop_gracefully
 from tests.simulation.test_journal_closing import fill_segment, has_log_payload
 from tests.simulation.test_journal_erasures import PROMPT
 from tests.simulation.test_journal_identities import Scenario
@@ -141,3 +141,18 @@ def test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left()
         cluster.advance_time(60)
 
     assert not has_log_payload(full, PROMPT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exits-2: an exit does not copy closed segments")
+def test_exits_2_closed_segment_keeps_a_copy_after_concurrent_exits_of_its_holders():
+    def count_copies():
+        return sum(process.core.journal.get_phase(segment_id) == "closed" for process in cluster.list_processes())
+
+    with check_setup():
+        cluster, client, members = start_stream(6)
+        segment_id = parse_receipt(client.receipt).segment_id
+        cluster.run_until(lambda: count_copies() == 3, 200, step_seconds=0.5)
+        stop_concurrently(cluster, members)
+        cluster.advance_time(15)
+
+    assert count_copies() >= 3

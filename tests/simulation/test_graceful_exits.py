@@ -9,8 +9,8 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_router_loss_scenarios import assert_progress, get_generation, start_stream
 
 
-def can_exit(router):
-    core = router.processes[0].core
+def can_exit(router, process_index=0):
+    core = router.processes[process_index].core
     core.start_drain()
     return core.is_drained() and core.resign()
 
@@ -202,3 +202,43 @@ def test_two_draining_members_transfer_the_leadership_to_the_third():
         cluster.advance_time(0.02)
 
     assert not draining_routers
+
+
+def stop_concurrently(cluster, routers):
+    """Fail unless all `routers` can exit with 0 within the default `drain_timeout_seconds`."""
+    draining_routers, deadline = list(routers), cluster.events.now + 30
+    while draining_routers and cluster.events.now < deadline:
+        for router in list(draining_routers):
+            if sum(can_exit(router, index) for index in range(len(router.processes))) == len(router.processes):
+                cluster.events.schedule(0.1, router.kill)
+                draining_routers.remove(router)
+        cluster.advance_time(0.02)
+    assert not draining_routers
+    cluster.advance_time(0.2)
+
+
+@pytest.mark.parametrize("process_count", [1, 2])
+@pytest.mark.parametrize(
+    ("router_count", "member_indexes"), [(4, (1, 2)), (5, (0, 1)), (5, (1, 2)), (5, (0, 1, 2)), (6, (0, 1, 2))], ids=str
+)
+def test_stream_continues_after_concurrent_exits_of_its_members(router_count, member_indexes, process_count):
+    cluster, client, members = start_stream(router_count, process_count)
+    spare_router = next(router for router in cluster.routers if router not in members)
+    cluster.add_worker(router=spare_router, decode_tokens_per_second=10)
+    client.disconnect()
+    stop_concurrently(cluster, [members[index] for index in member_indexes])
+    assert_resumption(cluster, client, spare_router)
+
+
+def test_draining_follower_waits_until_a_new_router_fills_the_vacancy():
+    cluster, client, members = start_stream(5)
+    spare_routers = [router for router in cluster.routers if router not in members]
+    client.disconnect()
+    for router in spare_routers:
+        router.kill()
+    cluster.advance_time(4)
+    for router in spare_routers:
+        router.start()
+    cluster.add_worker(router=spare_routers[0], decode_tokens_per_second=10)
+    stop_concurrently(cluster, members)
+    assert_resumption(cluster, client, spare_routers[0])

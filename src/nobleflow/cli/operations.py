@@ -184,6 +184,8 @@ def _can_stop(status: ClusterStatus, router_id: str) -> bool:
 
 def _is_independent(status: ClusterStatus, retired_id: str) -> bool:
     """With too few routers for three copies, each must have every segment, and the retired one must be no voter."""
+    if any(router.state == "draining" for router in status.routers):
+        return False  # `status.totals` counts the copies of that router, which is about to exit.
     if (running_count := _count_running_routers(status)) < MIN_ROUTER_COUNT:
         totals = status.totals
         has_fault = totals.unavailable_segment_count or totals.repairing_segment_count or totals.missing_copy_count

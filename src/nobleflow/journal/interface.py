@@ -161,6 +161,8 @@ class JournalPort(Protocol):
 
     def has_unconfirmed_resignation(self) -> bool: ...
 
+    def has_preceding_follower(self, process_ids: Collection[ProcessId]) -> bool: ...
+
     def is_peer_failing(self, process_id: ProcessId) -> bool:
         """Return whether that process recently failed to acknowledge entries in time, or its link was reset."""
 

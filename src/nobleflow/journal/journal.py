@@ -170,6 +170,15 @@ class Journal:
     def has_unconfirmed_resignation(self) -> bool:
         return any(item.can_resign() and not item.is_resignation_confirmed for item in self._replicas.values())
 
+    def has_preceding_follower(self, process_ids: Collection[ProcessId]) -> bool:
+        """Return whether one of `process_ids` with a lower id follows in a segment where this one has not resigned."""
+        return any(
+            peer_id in process_ids and peer_id < replica.process_id and peer_id != replica.leader_id
+            for replica in self._replicas.values()
+            if not replica.has_resigned
+            for peer_id in replica.peer_ids
+        )
+
     def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> list[list[ProcessId]]:
         """Return the other members of each segment in which the next boot would need an answer from all of them."""
         return [
@@ -342,7 +351,7 @@ class Journal:
 
     def is_repairing(self) -> bool:
         return any(
-            0 < replica.count_serving_members() < len(replica.log.configuration.member_ids)
+            0 < replica.count_serving_members() < REPLICA_COUNT
             for replica in self._replicas.values()
             if not replica.has_resigned
         )

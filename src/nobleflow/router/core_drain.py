@@ -48,6 +48,8 @@ class Drain:
         self._elapsed_seconds = 0.0
         self._needed_until = now + _FAILURE_DETECTION_SECONDS
         self._is_needed = True
+        self._resignation_deferred_until = now
+        self._is_resignation_deferred = False
         self._early_readers: set[Reader] = set()
         """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
@@ -67,7 +69,7 @@ class Drain:
 
     def resign(self) -> bool:
         """Resign once the drain is complete. Return whether the leaders have confirmed that."""
-        if is_complete := self.is_complete():
+        if is_complete := self.is_complete() and not self._is_resignation_deferred:
             self._table.journal.resign()
         return is_complete and not self._table.journal.has_unconfirmed_resignation()
 
@@ -80,6 +82,9 @@ class Drain:
         if self._is_needed_by_segment():
             self._needed_until = max(self._needed_until, now + _SETTLING_SECONDS)
         self._is_needed = now < self._needed_until
+        if self._must_defer_resignation():
+            self._resignation_deferred_until = now + _SETTLING_SECONDS
+        self._is_resignation_deferred = now < self._resignation_deferred_until
         self._elapsed_seconds = elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
@@ -102,8 +107,16 @@ class Drain:
             return True
         if journal.list_election_peers().intersection(peer.info.process_id for peer in peers):
             return True
+        return journal.is_repairing() and self._can_replace_member()
+
+    def _can_replace_member(self) -> bool:
+        peers = self._reachability.list_remote_peers()
         healthy_router_ids = {peer.info.router_id for peer in peers if peer.load.accepts_segments}
-        return journal.is_repairing() and len(healthy_router_ids) + journal.is_storage_healthy() >= REPLICA_COUNT
+        return len(healthy_router_ids) + self._table.journal.is_storage_healthy() >= REPLICA_COUNT
+
+    def _must_defer_resignation(self) -> bool:
+        """A leader needs one follower to replace the other, so draining followers resign in order of process id."""
+        return self._can_replace_member() and self._table.journal.has_preceding_follower(self._list_draining_peers())
 
     def _would_exit_strand_segment(self) -> bool:
         """With one member absent, the next boot can recover only through a leader that holds the resignation.
