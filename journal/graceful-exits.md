@@ -15,6 +15,9 @@ A member that is recovering and has no leader waits only 10 s: its segment may b
 
 A leader whose followers have both resigned waits 10 s for a restart, unless both were draining during its own drain.
 
+While two other routers accept segments, a follower resigns only after every draining follower with a lower process id has
+exited, and the segment has three serving members again (exits-1). The order is total, so these waits form no cycle.
+
 ## Withdrawing a resignation
 If the resignation is lost, the leader steps down, and needs that member's vote. The member therefore grants that leader's
 pre-votes, and withdraws when it asks for a vote in a later term, which proves that it holds no resignation. A pre-vote

@@ -136,7 +136,7 @@ class JournalPort(Protocol):
         """Return the time since a follower of a segment that is led here last answered."""
 
     def is_repairing(self) -> bool:
-        """Return whether an open segment has a leader and a member that does not serve, so it needs both others."""
+        """Return whether an open segment has a leader and fewer than three serving members, so it needs each."""
 
     def would_restart_lose_quorum(self, draining_ids: set[ProcessId], overlapping_ids: set[ProcessId]) -> bool:
         """Return whether one voter of a segment is absent, and the other drains or has not recovered from a drain.
