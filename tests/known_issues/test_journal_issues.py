@@ -146,7 +146,8 @@ def test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left()
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="exits-2: an exit does not copy closed segments")
 def test_exits_2_closed_segment_keeps_a_copy_after_concurrent_exits_of_its_holders():
     def count_copies():
-        return sum(process.core.journal.get_phase(segment_id) == "closed" for process in cluster.list_processes())
+        journals = [router.processes[0].core.journal for router in cluster.routers if router.is_running]
+        return sum(journal.get_phase(segment_id) == "closed" for journal in journals)
 
     with check_setup():
         cluster, client, members = start_stream(6)
