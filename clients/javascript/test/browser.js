@@ -89,6 +89,7 @@ try {
   page.setDefaultTimeout(45_000);
   const scriptErrors = [];
   page.on("pageerror", (error) => scriptErrors.push(error.message));
+  page.on("requestfailed", (request) => console.error(request.url(), request.failure().errorText));
   await page.goto(parameters.url);
   const result = await scenarios[parameters.scenario](page, parameters);
   assert.deepEqual(scriptErrors, []);

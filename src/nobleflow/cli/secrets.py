@@ -16,7 +16,7 @@ from nobleflow.cli.common import (
     TlsCaFileOption,
     print_record,
 )
-from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.extras import require_extra
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import get_ledger_secrets_file, read_ledger_secrets, read_secrets, write_secrets
 from nobleflow.protocol.credentials import (
@@ -149,6 +149,9 @@ def rotate_secret(
                     typer.echo("Without --permanent, routers that miss this rotation may keep the secret.", err=True)
             typer.confirm(f"Whatever relies on the old {kind} secret will be refused. Continue?", abort=True, err=True)
         if permanent:  # Before the file changes, so that the step can be repeated after a failure.
+            require_extra("router", "--permanent")
+            from nobleflow.cli.ledger_access import LedgerAccess
+
             ledger = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file)
             for secret in entries[1:]:
                 ledger.execute(RetireSecret(compute_secret_id(secret), compute_secret_id(entries[0])))

@@ -204,7 +204,8 @@ class LedgerService:
             await asyncio.sleep(PROMOTION_POLL_SECONDS)
         else:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_work.wait(), IDLE_PROMOTION_POLL_SECONDS)
+                async with asyncio.timeout(IDLE_PROMOTION_POLL_SECONDS):
+                    await self._has_work.wait()
 
     async def _run_while_active(self) -> None:
         self._is_active = True

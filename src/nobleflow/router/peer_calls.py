@@ -147,7 +147,8 @@ class PeerCaller:
         self._pending_answers[process_id, call_id] = future
         self._send_message(process_id, PeerCall(call_id, request))
         try:
-            return await asyncio.wait_for(future, CALL_TIMEOUT_SECONDS)
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+                return await future
         except TimeoutError:
             return None
         finally:

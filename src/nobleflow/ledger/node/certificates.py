@@ -18,8 +18,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from nobleflow.network.tls import use_standard_tls_engine
-
 COMMON_NAME = "nobleflow-ledger-node"
 
 # A certificate is valid for as long as its secret is listed, whatever the clocks say.
@@ -48,7 +46,7 @@ class TlsFiles:
         context = ssl.create_default_context(purpose, cafile=self.authorities)
         context.load_cert_chain(self.certificate, self.key)
         context.verify_mode = ssl.CERT_REQUIRED
-        return use_standard_tls_engine(context)
+        return context
 
     def get_libpq_options(self) -> dict[str, str]:
         """The host name is not verified, because Patroni connects to a loopback address as "localhost"."""

@@ -50,7 +50,8 @@ class ServiceProcess:
             try:
                 self.is_startable = await self._read_reports(service.stdout)
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(service.wait(), _SILENCE_TIMEOUT_SECONDS)  # For its own exit code.
+                    async with asyncio.timeout(_SILENCE_TIMEOUT_SECONDS):
+                        await service.wait()  # For its own exit code.
             finally:
                 self._status.service, self._status.has_silent_service = ServiceActivity(), True
                 with contextlib.suppress(ProcessLookupError):
@@ -64,7 +65,8 @@ class ServiceProcess:
         has_reported, silence_seconds = False, 0.0
         while silence_seconds < (HANG_TIMEOUT_SECONDS if has_reported else _START_TIMEOUT_SECONDS):
             try:
-                line = await asyncio.wait_for(reports.readline(), _READ_TIMEOUT_SECONDS)
+                async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+                    line = await reports.readline()
             except TimeoutError:
                 # Only time in which this node could read counts, so that a pause of the whole node is no evidence.
                 silence_seconds += _READ_TIMEOUT_SECONDS

@@ -165,7 +165,8 @@ class Attempt:
         if patroni:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 patroni.terminate()
-                await asyncio.wait_for(patroni.wait(), _STOP_TIMEOUT_SECONDS)
+                async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                    await patroni.wait()
 
     async def _monitor_cluster(self, session: aiohttp.ClientSession, etcd: EtcdClient) -> None:
         seconds_without_quorum = 0.0
