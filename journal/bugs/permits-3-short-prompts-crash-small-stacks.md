@@ -15,4 +15,4 @@ would have serialized ordinary chats.
 **Test.** `tests/unit/worker/test_long_requests.py`.
 
 **Cost.** The leader, the registry and the worker each decode a request of 768 bytes to 16 KiB once more. A paragraph of
-over 768 characters without whitespace, as in Chinese, may need a permit.
+over 768 characters without whitespace may need a permit.

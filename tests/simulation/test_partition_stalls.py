@@ -153,9 +153,7 @@ def test_ended_stream_is_read_from_a_single_member():
     assert len(reader.responses) == 1 and reader.token_ids == client.token_ids
 
 
-@pytest.mark.parametrize("unread_side", [None, "minority", "majority"])
-@pytest.mark.parametrize("seed", range(3))
-def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed, unread_side):
+def partition_between_streams(seed, unread_sides):
     cluster = SimulatedCluster(seed=seed, router_count=5).start()
     worker = cluster.add_worker(slot_count=8)
     cluster.advance_time(2)
@@ -171,7 +169,7 @@ def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed, unr
         if not set(member_routers[first][:2]) <= set(member_routers[second])
     )
     for client, routers in member_routers.items():
-        if unread_side == ("minority" if minority <= set(routers) else "majority"):
+        if ("minority" if minority <= set(routers) else "majority") in unread_sides:
             client.disconnect()
             clients.remove(client)
     for router in cluster.routers:
@@ -180,6 +178,13 @@ def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed, unr
 
     for router in minority:
         cluster.isolate_router(router, set(cluster.routers) - minority)
+    return cluster, worker, clients
+
+
+@pytest.mark.parametrize("unread_side", [None, "minority", "majority"])
+@pytest.mark.parametrize("seed", range(3))
+def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed, unread_side):
+    cluster, worker, clients = partition_between_streams(seed, [unread_side])
     cluster.advance_time(7)
     start_time = cluster.events.now
     cluster.advance_time(20)
@@ -190,3 +195,16 @@ def test_worker_with_streams_on_both_sides_of_a_partition_stays_on_one(seed, unr
     assert kept_clients
     for client in kept_clients:
         assert max(later - earlier for earlier, later in pairwise(client.token_times) if later > start_time) < 0.5
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_worker_with_unread_streams_on_both_sides_of_a_partition_stays_on_one(seed):
+    cluster, worker, _ = partition_between_streams(seed, ("minority", "majority"))
+    cluster.advance_time(9)
+    sessions = set()
+
+    for _ in range(30):
+        cluster.advance_time(0.1)
+        sessions |= {process.core.get_worker_sessions().get(worker.worker_id) for process in cluster.list_processes()}
+
+    assert len(sessions - {None}) == 1

@@ -7,12 +7,12 @@ Every request goes to the routers, whatever the SDK's `base_url`. See docs/opena
 
 import asyncio
 import atexit
-import concurrent.futures.thread  # noqa: F401  Its exit handler must be registered before `_finish_reports_at_exit`.
 import contextlib
 import itertools
 import os
 import ssl
 import threading
+import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import cache, partial
@@ -81,6 +81,7 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         self._timed_out_calls = TimedOutCalls()
         self._close_reports: dict[asyncio.Task[None], asyncio.Event] = {}
         """Each task reports a call that ended without a response. Its event ends the wait for the SDK's retry."""
+        self._streams: weakref.WeakKeyDictionary[_EventStream, asyncio.AbstractEventLoop] = weakref.WeakKeyDictionary()
         self._create_client = partial(
             httpx2.AsyncClient,
             verify=ssl_context or httpx2.create_ssl_context(),
@@ -130,7 +131,9 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
     async def _close_client(self, client: httpx2.AsyncClient) -> None:
         try:
             await _wait_for_cancelled_calls()
-            await _finish_reports(self._close_reports.copy())
+            streams = [stream for stream, loop in self._streams.copy().items() if loop is asyncio.get_running_loop()]
+            closures = {asyncio.create_task(stream.aclose()): asyncio.Event() for stream in streams}
+            await _finish_reports(self._close_reports | closures)
         finally:
             await client.aclose()
 
@@ -158,6 +161,8 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         finally:
             del _starting_calls[completion]
             completion.set_result(None)
+        if is_event_stream(response):
+            self._streams[events] = asyncio.get_running_loop()
         return response, events if is_event_stream(response) else None
 
 
@@ -167,6 +172,8 @@ def _start_shared_thread(pid: int) -> LoopThread:
     thread = LoopThread()
     # The handlers of `atexit` run after the shutdown of the executor that resolves host names.
     with contextlib.suppress(RuntimeError):  # The main thread has already ended.
+        import concurrent.futures.thread  # noqa: F401  Its exit handler must be registered first.
+
         getattr(threading, "_register_atexit", atexit.register)(_finish_reports_at_exit, thread)
     return thread
 
@@ -295,6 +302,7 @@ class _EventStream(httpx2.AsyncByteStream):
         self._read_scope: asyncio.Timeout | None = None
         """Set during a read. `aclose` ends that read, and any backoff in it, by letting it expire."""
         self._is_closed = self._has_last_event = False
+        self._closure: asyncio.Task[None] | None = None
 
     async def read_response(self) -> httpx2.Response:
         """Return the first event stream or complete response that needs no retry."""
@@ -364,7 +372,9 @@ class _EventStream(httpx2.AsyncByteStream):
         if self._read_scope and not self._read_scope.expired():
             self._read_scope.reschedule(0)
         # A server that cancels its handler when its own client leaves must not interrupt the cancellation.
-        await asyncio.shield(self._close_and_cancel())
+        self._closure = self._closure or asyncio.create_task(self._close_and_cancel())
+        if not self._closure.done():
+            await asyncio.shield(self._closure)
 
     async def _close_and_cancel(self) -> None:
         async with self._read_lock:

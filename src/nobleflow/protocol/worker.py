@@ -7,6 +7,7 @@ lets it emit, and `Stop` deletes it. The worker keeps a job's tokens until `Stop
 after the job has finished and freed its slot, so tokens need no acknowledgement.
 """
 
+import re
 import struct
 from collections.abc import Sequence
 from typing import Annotated, Literal
@@ -293,6 +294,8 @@ FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length")
 """By finish code."""
 
 _MAX_SHORT_REQUEST_BYTES = 16 << 10
+_WORD_BOUNDARY = re.compile(r"[ \t\r\n]|[\u3041-\u3096\u4e00-\u9fa5][\u3001\u3002\uff01\uff0c\uff1a\uff1b\uff1f]")
+"""Whitespace, or punctuation after a Chinese or Japanese letter."""
 _BLOCK_LENGTH = 768
 """A word of twice this length covers a block. 27,000 letters overflow a stack of 8 MiB, so 1,700 one of 512 KiB."""
 
@@ -316,7 +319,7 @@ def is_long_request(encoded_request: bytes | msgspec.Raw) -> bool:
         return False  # Workers refuse it before they tokenize.
     blocks = (text[end - _BLOCK_LENGTH : end] for end in range(_BLOCK_LENGTH, len(text) + 1, _BLOCK_LENGTH))
     # Pre-tokenizers also match a run of whitespace, or of line breaks and slashes, as one word.
-    return any(len(block.split(maxsplit=1)) <= 1 or not block.strip("\r\n/") for block in blocks)
+    return any(not (_WORD_BOUNDARY.search(block.strip()) and block.strip("\r\n/")) for block in blocks)
 
 
 def compute_tokenization_timeout(request_bytes: int) -> float:

@@ -442,3 +442,31 @@ async def test_blocking_read_continues_if_another_thread_has_taken_its_tokens(st
 
     stream._stream._take_tokens = lose_tokens
     assert await asyncio.to_thread(lambda: [tokens.text for tokens in stream]) == ["b"]
+
+
+@pytest.mark.parametrize("is_read_cancelled", [False, True])
+async def test_closing_the_sdk_reports_its_open_streams(stream_service, routers, is_read_cancelled):
+    async def read_chunks():
+        async for chunk in stream:
+            chunks.append(chunk)
+
+    async with create_sdk([routers[0].url]) as sdk:
+        stream, chunks = await sdk.chat.completions.create(**REQUEST, stream=True), []
+        if is_read_cancelled:
+            read = asyncio.create_task(read_chunks())
+            await wait_until(lambda: chunks)
+            read.cancel()
+
+    assert stream_service.closed_receipts == [stream_service.streams[0].info.receipt]
+
+
+def test_transport_can_be_imported_after_the_main_thread_has_ended():
+    program = """
+import threading
+def import_transport():
+    threading.main_thread().join()
+    import nobleflow.client.openai
+    print("imported")
+threading.Thread(target=import_transport).start()
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], timeout=120) == b"imported\n"

@@ -11,12 +11,14 @@ def encode_request(text):
     return msgspec.msgpack.encode(GenerationRequest(messages=[ChatMessage("user", text)]))
 
 
-@pytest.mark.parametrize("pattern", ["acgt", " \t", "/\n", "=", "字", "e\u0301"])
+@pytest.mark.parametrize("pattern", ["acgt", " \t", "/\n", "=", "字", "e\u0301", "。", "-\uff0c", "-" * 99 + "\x1f"])
 @pytest.mark.parametrize("word_count", [0, 1, 153, 500])
 def test_short_prompt_with_a_long_word_needs_a_permit(pattern, word_count):
     assert is_long_request(encode_request("word " * word_count + (pattern * 1536)[:1536] + " and more"))
 
 
-@pytest.mark.parametrize("line", ["Some words. ", "        return x\n", "这是一个句子。" * 60 + "\n"], ids=len)
+@pytest.mark.parametrize(
+    "line", ["Some words. ", "        return x\n", "这是一个句子。" * 60 + "\n", "这是一个句子\uff0c"], ids=len
+)
 def test_ordinary_chat_needs_no_permit(line):
     assert not is_long_request(encode_request(line * (16_000 // len(line.encode()))))

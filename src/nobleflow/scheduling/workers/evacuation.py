@@ -87,7 +87,11 @@ class Evacuation:
         confirmed_at = job.lease.confirmed_at if job.lease.confirmed_at > worker.connected_at else -inf
         moving_seconds = worker.history.record_search(job.receipt, confirmed_at, now)
         has_returned = moving_seconds > now - worker.connected_at
-        if moving_seconds > _MAX_MOVING_SECONDS or (has_returned and self._has_jobs_on_both_sides(session, job, now)):
+        if moving_seconds > _MAX_MOVING_SECONDS:
+            return
+        # A restored job has no priority. But by then the other side has kept the worker, if the job has a reader.
+        is_unread = job.priority is Priority.UNREAD or moving_seconds > 2 * REATTACHMENT_TIMEOUT_SECONDS
+        if (has_returned or is_unread) and self._has_jobs_on_both_sides(session, job, now, includes_unread=is_unread):
             return
         members = self._reachability.list_serving_routers(job.receipt)
         # A router without the worker's model accepts it only until its jobs have ended.
@@ -98,11 +102,11 @@ class Evacuation:
         url = members[0].worker_url if members else None
         self._move_worker(session, url, now, prefers_spare=not (is_reattaching or is_spare_cut_off))
 
-    def _has_jobs_on_both_sides(self, session: WorkerSession, job: Job, now: float) -> bool:
+    def _has_jobs_on_both_sides(self, session: WorkerSession, job: Job, now: float, *, includes_unread: bool) -> bool:
         """Each side of a partition would send such a worker to the other, until both had replaced it."""
         return self._reachability.is_cut_off(job.receipt) and any(
             other.epoch
-            and (other.priority is not Priority.UNREAD or job.priority is Priority.UNREAD)
+            and (includes_unread or other.priority is not Priority.UNREAD)
             and other.lease.get_search_seconds(now) <= _MOVE_AFTER_SEARCH_SECONDS
             and not self._reachability.is_cut_off(other.receipt)
             for other in session.worker.jobs.values()
