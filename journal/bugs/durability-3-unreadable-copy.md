@@ -3,5 +3,5 @@
 - **Found by** an independent tester (a model), on real nodes.
 - **Cause.** An unreadable copy was taken for the one lost disk, and never measured again.
 - **Fix.** It blocks the formation, and is measured again.
-- **Test.** `tests/unit/ledger/test_ledger_node_rules.py`. The tester's script failed before the fix and passed once after it. Its control was not run.
+- **Test.** `tests/unit/ledger/test_ledger_node_rules.py`. The tester's script failed before the fix and passed once after it. Its control passes.
 - **Cost.** With a damaged disk, a restart of all nodes needs an operator. Not measured.

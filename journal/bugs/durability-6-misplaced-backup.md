@@ -3,5 +3,5 @@
 - **Found by** an independent tester (a model), on real nodes.
 - **Cause.** Any directory without `global/pg_control` was removed.
 - **Fix.** The node keeps it, and waits with that reason.
-- **Test.** `tests/integration/test_ledger_node_durability.py` (not run against the unfixed code). The tester's script failed before the fix and passed once after it. Its control was not run.
+- **Test.** `tests/integration/test_ledger_node_durability.py` (not run against the unfixed code). The tester's script failed before the fix and passed once after it. Its control passes.
 - **Cost.** An operator must move the directory. Not measured.

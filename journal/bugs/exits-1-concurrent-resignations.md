@@ -26,5 +26,4 @@ With only one remaining router there is no replacement, so streams still wait fo
 `test_draining_follower_waits_until_a_new_router_fills_the_vacancy`.
 
 ## Cost
-The second follower exits about 1 s later. If the first finishes OpenAI answers for longer than `drain_timeout_seconds`,
-the second can exit with 1.
+The second follower exits about 1 s later. [resignations-1](resignations-1-routers-time-out-together.md) limits its wait.

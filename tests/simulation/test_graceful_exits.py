@@ -242,3 +242,17 @@ def test_draining_follower_waits_until_a_new_router_fills_the_vacancy():
     cluster.add_worker(router=spare_routers[0], decode_tokens_per_second=10)
     stop_concurrently(cluster, members)
     assert_resumption(cluster, client, spare_routers[0])
+
+
+@pytest.mark.parametrize("router_count", [5, 6])
+def test_members_do_not_wait_for_a_draining_follower_that_finishes_a_long_answer(router_count):
+    cluster, client, members = start_stream(router_count)
+    spare_router = next(router for router in cluster.routers if router not in members)
+    cluster.add_worker(router=spare_router, decode_tokens_per_second=10)
+    client.disconnect()
+    slow_router = min(members[1:], key=lambda router: router.processes[0].info.process_id)
+    slow_router.processes[0].core.start_drain()
+
+    stop_concurrently(cluster, [router for router in members if router is not slow_router])
+
+    assert_resumption(cluster, client, spare_router)
