@@ -1,7 +1,7 @@
 # force-close-1: `segment force-close` continued a stream from a lagging copy
 
 ## Found
-Suspected by a review of the README's claims (a model), and reproduced on real processes by a fixer (a model).
+Suspected by a review of the README's claims (a model), and reproduced on real processes by a developer (a model).
 
 ## How it showed
 One member crashed after 20 tokens, and the client received 20 more. The other two returned on empty disks.
