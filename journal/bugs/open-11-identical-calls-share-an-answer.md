@@ -14,7 +14,7 @@ Both have the same derived key, which names the later stream.
 
 ## Fix
 
-A retry leaves a stream that another call is reading. [known-2](known-2-retry-after-a-stopped-twin.md) has the rule and
+A retry leaves a stream that another non-streaming call is reading. [known-2](known-2-retry-after-a-stopped-twin.md) has the rule and
 its cost.
 
 ## Test
@@ -24,7 +24,8 @@ its cost.
 ## What remains
 
 Once the other call has ended, the retry has the same bytes as that call's would have after a lost response. It gets that
-answer, for free. A `background` stream never has a reader that would tell. [known-1](known-1-retry-of-a-refused-request.md)
+answer, for free. A `background` stream never has a reader that would tell, and a streaming reader
+[may be the call's own](seeds-2-streaming-retry-leaves-its-stream.md). [known-1](known-1-retry-of-a-refused-request.md)
 says why such a retry is not refused.
 
 Expected to fail: `test_open_11_retry_gets_its_own_answer_if_an_identical_call_has_just_ended`.

@@ -256,3 +256,13 @@ def test_members_do_not_wait_for_a_draining_follower_that_finishes_a_long_answer
     stop_concurrently(cluster, [router for router in members if router is not slow_router])
 
     assert_resumption(cluster, client, spare_router)
+
+
+def test_drain_does_not_wait_for_a_vacancy_that_only_a_router_with_a_failing_disk_could_fill():
+    cluster, client, (leader, follower, failing) = start_stream(3, 2)
+    member_ids = leader.processes[0].core.stream_service.find_members(client.receipt)
+    for process, disk in zip(failing.processes, failing.disks, strict=True):
+        disk.is_failing = process.info.process_id in member_ids
+    cluster.advance_time(40)
+
+    stop_concurrently(cluster, [follower])

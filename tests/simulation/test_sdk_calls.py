@@ -184,3 +184,17 @@ def test_transport_call_does_not_start_again_after_its_response_was_deleted():
 
     assert get_wallet_amounts(cluster) == (20, 0)
     assert call.error.code == "not_found"
+
+
+def test_streaming_retry_continues_its_half_open_attempt_beside_an_identical_call():
+    cluster = create_cluster()
+    other_call = cluster.open_stream(api="chat", is_sdk=True, answer_length=60)
+    cluster.advance_time(0.5)
+    call = cluster.send_request(other_call.request)
+    cluster.run_until(lambda: call.token_times)
+
+    call.disconnect(is_half_open=True)
+    call.connect()
+    cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
+
+    assert get_wallet_amounts(cluster) == (120, 0)

@@ -2,6 +2,7 @@
 
 from math import inf
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -464,3 +465,18 @@ def test_standby_lives_in_a_neighboring_pool_if_the_local_one_has_no_slot(is_sil
     finish_stream(cluster, client)
 
     assert client.get_longest_stall() < (0.7 if is_silent else 0.35)
+
+
+def test_standby_that_was_stopped_at_its_new_router_is_not_promoted():
+    cluster = create_cluster(warm_standbys="always")
+    client, _ = start_stream(cluster)
+    cluster.advance_time(3)
+    [core] = [process.core for process in cluster.list_processes() if client.receipt in process.core._streams]
+    stream = core._streams[client.receipt]
+    standby = stream._handoff.standby.job
+    new_registry_id = next(key for key in cluster.network.processes if key != standby.registry_id)
+
+    report = msgspec.structs.replace(standby.report, is_restored=True)
+    stream.receive_report(new_registry_id, report, core._clock.monotonic())
+
+    assert standby.condition == "detached"

@@ -10,6 +10,7 @@ from nobleflow.protocol.identifiers import ProcessId, count_routers
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
+from nobleflow.streams.redundancy import has_unhealthy_disk
 from nobleflow.streams.segments import SegmentTable
 
 _TRANSFER_AFTER_SECONDS = 0.3
@@ -117,6 +118,7 @@ class Drain:
     def _can_replace_member(self) -> bool:
         peers = self._reachability.list_remote_peers()
         healthy_router_ids = {peer.info.router_id for peer in peers if peer.load.accepts_segments}
+        healthy_router_ids -= {peer.info.router_id for peer in peers if has_unhealthy_disk(peer)}
         return len(healthy_router_ids) + self._table.journal.is_storage_healthy() >= REPLICA_COUNT
 
     def _must_defer_resignation(self) -> bool:

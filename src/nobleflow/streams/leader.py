@@ -381,7 +381,8 @@ class StreamLeader:
         else:
             self._waiting_queries.pop(query.request_id, None)
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
-            summary = replace(summary, has_reader=self.state.end is None and self._subscriptions.has_verified_reader)
+            is_unpaid = self.state.end is None and self._caller.awaits_whole_answer
+            summary = replace(summary, has_reader=is_unpaid and self._subscriptions.has_verified_reader)
             self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
 
     def _answer_waiting_queries(self, now: float) -> None:

@@ -68,7 +68,7 @@ class RedundancyController:
         # A follower learns of its leader's disk only from gossip. The wait must not start again when it takes over.
         member_ids = {key for item in self._journal.list_open_segments() for key in self._journal.find_members(item)}
         members = filter(None, map(self._membership.get_peer, member_ids))
-        failing_ids.update(peer.info.process_id for peer in members if _has_unhealthy_disk(peer))
+        failing_ids.update(peer.info.process_id for peer in members if has_unhealthy_disk(peer))
         if peers is self._peers and failing_ids == self._failing_ids:
             return
         self._peers, self._failing_ids, self._health_changed_at = peers, failing_ids, self._running_seconds
@@ -163,7 +163,7 @@ class RedundancyController:
         """Stay near `origin_id` on the ring, where frames go anyway, and where a lookup asks first."""
         former_ids = self._journal.list_holders(segment_id)
         # A router's processes share its disk, and an idle one has not noticed its failure.
-        unhealthy_router_ids = {peer.info.router_id for peer in self._peers if _has_unhealthy_disk(peer)}
+        unhealthy_router_ids = {peer.info.router_id for peer in self._peers if has_unhealthy_disk(peer)}
 
         def is_candidate(peer: Peer) -> bool:
             is_failing, since = self._health[peer.info.process_id]
@@ -175,5 +175,5 @@ class RedundancyController:
         return select_replacement(segment_id, holders, candidates, former_ids)
 
 
-def _has_unhealthy_disk(peer: Peer) -> bool:
+def has_unhealthy_disk(peer: Peer) -> bool:
     return peer.is_alive and not (peer.load.accepts_segments or peer.load.is_draining or peer.info.is_retiring)

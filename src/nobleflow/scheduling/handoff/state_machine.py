@@ -225,8 +225,8 @@ class Handoff:
         elif report.epoch or not report.is_restored or self._has_recent_quorum():
             # A deposed leader must not stop a restored job: its successor may have assigned it.
             self._decline_job(registry_id, report.worker_id, report.epoch)
-            for job in self._candidates.jobs:
-                if report.is_restored and job.worker_id == report.worker_id:
+            for job in (self.standby.job, *self._candidates.jobs):
+                if job and report.is_restored and job.worker_id == report.worker_id:
                     job.set_condition("detached", now)  # Its acceptance may still be on the way from its old registry.
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
