@@ -14,7 +14,8 @@ Every process also dials process 0 of its router.
 
 ## Test
 `tests/integration/test_router_removal.py`: `test_new_process_joins_through_its_sibling_if_no_seed_runs`.
-Its first version passed without the fix, because a second `--seeds` adds to the first.
+Its first version passed without the fix, because a second `--seeds` adds to the first. The second killed the router 0.3 s
+after its start, and failed once, so it now waits until process 0 has saved its members.
 
 ## Cost
 Not measured.

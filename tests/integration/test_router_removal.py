@@ -2,6 +2,7 @@
 
 import shutil
 
+from nobleflow.router.data_directory import read_members
 from tests.integration.commands import run_command, run_json_command
 from tests.integration.probe import ENDLESS, build_refusal
 from tests.integration.test_router_loss import list_replicas
@@ -58,6 +59,9 @@ async def test_drain_does_not_stop_a_router_before_the_others_have_its_answers(s
 async def test_new_process_joins_through_its_sibling_if_no_seed_runs(start_cluster, allocate_port):
     cluster = await start_cluster(processes_per_router=2, worker_count=0)
     router = cluster.routers[2]
+    # Without a seed, process 0 finds the cluster only through this file, which is written after the router is ready.
+    members_file = router.data_directory / "process-0/members.json"
+    await wait_until(lambda: {"router-0", "router-1"} <= {info.router_id for info in read_members(members_file)})
     await cluster.kill([router])
     shutil.rmtree(router.data_directory / "process-1")
     router.command[router.command.index("--seeds") + 1] = f"127.0.0.1:{allocate_port()}"
