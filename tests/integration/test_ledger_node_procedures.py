@@ -83,9 +83,10 @@ async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, wo
 
 async def test_conversion_of_a_damaged_dump_fails(work_directory: Path) -> None:
     (work_directory / "ledger.dump").write_bytes(b"PGDMP")
+    cleanup = "trap 'pg_ctl stop' EXIT"
 
     with pytest.raises(subprocess.CalledProcessError):  # An operator's shell does not stop at the first error.
-        await run_commands(f"set +e\n{read_commands('Restore a dump')}", work_directory, work_directory)
+        await run_commands(f"{cleanup}; set +e\n{read_commands('Restore a dump')}", work_directory, work_directory)
 
     assert not (work_directory / "backup").exists()
 
