@@ -1,7 +1,5 @@
 # slots-3: a resumed stream waited for a worker that could never serve it
 
-Status: open
-
 Found as lifecycle-3 by the independent tester of a stream's life (a model).
 
 ## How it showed
@@ -35,7 +33,10 @@ replaced workers have left. A first digest of 56 bits did not survive gossip, wh
 Four bytes for each pool in gossip. If the fleet has no more workers than the stream has exclusions, a digest matches by
 chance with a probability of 2^-23 for one exclusion, and at most 2^-14. The 10 s then count.
 
-Only the last ten exclusions are compared, and a pool counts if it has any other worker, even a quarantined one. In
-those cases the stream waits as before.
+Only the last ten exclusions are compared. If an earlier one is the fleet's last busy worker, the stream waits until
+that worker is idle.
 
-Expected to fail: `test_slots_3_resumed_stream_ends_if_its_only_other_worker_is_quarantined`.
+## Second fix
+
+The first digest covered every worker, so an idle, quarantined one kept the stream waiting. It now covers only the
+available workers (words-5). `test_resumed_stream_ends_if_its_only_other_worker_is_quarantined` fails without that.

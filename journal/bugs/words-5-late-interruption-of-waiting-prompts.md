@@ -1,7 +1,5 @@
 # words-5: waiting prompts are interrupted 20 to 24 s after all workers went silent
 
-Status: open
-
 **Found by** an independent tester of the fixes to permits and closes (a model).
 
 **How it showed.** All 6 workers got SIGSTOP while long prompts waited for a permit. 10 of 16 streams ended after 20 to
@@ -10,12 +8,14 @@ Status: open
 **Cause.** `awaits_permit` in `scheduling/handoff/candidates.py` counts the used slots of silent workers, so the
 replacement timeout of 10 s starts only after their streams end.
 
-**Fix.** None. No fix was tried, for lack of time.
+**Fix.** A worker is available if it may be offered a slot, or has a stream and is not silent. Each pool gossips how
+many are not, and its digest of worker ids (slots-3) covers only the available ones. The used slots of a pool without an
+available worker no longer suspend the timeout. That also covers a resumed stream that waits for a lent slot.
 
-**Test.** `test_words_5_waiting_prompts_end_within_15_seconds_after_all_workers_pause`, expected to fail. The last
-simulated stream ends after about 21 s. It passes if the workers disconnect instead, or if `has_used_slot` is patched to
-return false.
+**Failed attempts and rejected options.** Counting only workers that may be offered a slot now would interrupt a stream
+that waits for a busy worker whose short back-off ends before its answer does.
 
-**Cost.** None.
+**Test.** `test_waiting_prompts_end_within_15_seconds_after_all_workers_pause` in
+`tests/simulation/test_harmful_prompts.py`. Without the fix, its last stream ends after about 21 s.
 
-**What remains.** These streams get their `no_replacement` up to 9 s late.
+**Cost.** Four bytes for each pool in gossip.

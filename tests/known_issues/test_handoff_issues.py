@@ -8,7 +8,7 @@ from tests.known_issues.setup_checks import check_setup
 from tests.simulation import test_reader_changes
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_invalid_output import settle_stream
-from tests.simulation.test_reader_changes import ENDLESS, OTHER_WALLET_ID
+from tests.simulation.test_reader_changes import ENDLESS
 from tests.simulation.test_warm_standbys import ANSWER_LENGTH, create_cluster, finish_stream, open_stream, start_stream
 
 
@@ -36,37 +36,6 @@ def test_handoffs_7_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a
         assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 0.7
 
     assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slots-3: a quarantined worker counts as a usable one")
-def test_slots_3_resumed_stream_ends_if_its_only_other_worker_is_quarantined():
-    with check_setup():
-        cluster = test_reader_changes.create_cluster(0)
-        router = cluster.routers[0]
-        replaced_worker = cluster.add_worker(router=router, slot_count=2)
-        cluster.advance_time(2)
-        client = cluster.open_stream(router=router, **ENDLESS)
-        cluster.advance_time(1)
-        second_worker = cluster.add_worker(router=router, slot_count=1)
-        replaced_worker.drop()
-        cluster.advance_time(3)
-        client.disconnect()
-        cluster.advance_time(1)
-        second_worker.drop()
-        replaced_worker.start()
-        cluster.advance_time(2)
-        other_client = cluster.open_stream(wallet_id=OTHER_WALLET_ID, **ENDLESS)
-        cluster.run_until(lambda: other_client.token_ids)
-        quarantined_id = cluster.add_worker(router=router).worker_id
-        cluster.advance_time(2)
-        core = router.processes[0].core
-        core.get_worker_sessions()[quarantined_id].suspend_offers(core._clock.monotonic() + 60)
-
-        client.connect()
-        cluster.advance_time(15)
-        assert not other_client.is_finished and cluster.get_assigned_worker(client) is second_worker
-
-    assert client.end == ("no_replacement", len(client.token_ids))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="slots-8: the journal records the close as revoked")

@@ -225,3 +225,26 @@ def test_cancelled_prompt_releases_its_permit_once_its_worker_can_report_no_harm
     cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5)
 
     cluster.run_until(lambda: len(affected_workers) > 1, timeout_seconds=1.5)
+
+
+def test_waiting_prompts_end_within_15_seconds_after_all_workers_pause():
+    cluster = SimulatedCluster().start()
+    for index in range(6):
+        cluster.add_worker(router=cluster.routers[index % 3], prefill_tokens_per_second=200_000)
+    cluster.advance_time(2)
+    prepared_workers = replace_long_preparations(
+        cluster, lambda worker, job, prepare: worker.machine.call_later(0.1, prepare, job)
+    )
+    fields = {"prompt_length": LONG_PROMPT_LENGTH, "answer_length": 1200, "max_tokens": 1200}
+    clients = [cluster.open_stream(router=cluster.routers[0], **fields) for _ in range(16)]
+    cluster.advance_time(0.7)
+    accepted_clients = [client for client in clients if client.receipt]
+    assert 0 < len(prepared_workers) < len(accepted_clients)
+
+    pause_time = cluster.events.now
+    for worker in cluster.workers:
+        worker.pause()
+    cluster.run_until(lambda: all(client.is_finished for client in accepted_clients), timeout_seconds=60)
+    assert {client.end[0] for client in accepted_clients} == {"no_replacement"}
+
+    assert cluster.events.now - pause_time <= 15

@@ -243,3 +243,32 @@ def test_non_streaming_repeat_obeys_the_limit_on_unpaid_work(monkeypatch):
     cluster.advance_time(1)
 
     assert repeat.error and repeat.error.code == "overloaded"
+
+
+def test_resumed_stream_ends_if_its_only_other_worker_is_quarantined():
+    cluster = create_cluster(0)
+    router = cluster.routers[0]
+    replaced_worker = cluster.add_worker(router=router, slot_count=2)
+    cluster.advance_time(2)
+    client = cluster.open_stream(router=router, **ENDLESS)
+    cluster.advance_time(1)
+    second_worker = cluster.add_worker(router=router, slot_count=1)
+    replaced_worker.drop()
+    cluster.advance_time(3)
+    client.disconnect()
+    cluster.advance_time(1)
+    second_worker.drop()
+    replaced_worker.start()
+    cluster.advance_time(2)
+    other_client = cluster.open_stream(wallet_id=OTHER_WALLET_ID, **ENDLESS)
+    cluster.run_until(lambda: other_client.token_ids)
+    quarantined_id = cluster.add_worker(router=router).worker_id
+    cluster.advance_time(2)
+    core = router.processes[0].core
+    core.get_worker_sessions()[quarantined_id].suspend_offers(core._clock.monotonic() + 60)
+
+    client.connect()
+    cluster.advance_time(15)
+    assert not other_client.is_finished and cluster.get_assigned_worker(client) is second_worker
+
+    assert client.end == ("no_replacement", len(client.token_ids))

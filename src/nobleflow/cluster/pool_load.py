@@ -29,7 +29,9 @@ class PoolLoad(Struct, array_like=True, frozen=True, gc=False):
     min_standby_tokens: int = 0
     """The shortest context that gets a warm standby in the pool; 0 if none does."""
     worker_digest: int = 0
-    """The XOR of `hash_worker_id` over the pool's workers. Its sum is not used."""
+    """The XOR of `hash_worker_id` over the pool's available workers. Its sum is not used."""
+    unavailable_worker_count: int = 0
+    """Workers that are silent, or that have no stream and are offered none. No stream's end frees a slot of theirs."""
 
 
 @lru_cache

@@ -53,14 +53,16 @@ class PoolDirectory:
         return (pool.used_slot_count if pool else 0) + self.sum_peer_loads(pool_key).used_slot_count
 
     def has_used_slot(self, pool_key: str, excluded_worker_ids: Sequence[str]) -> bool:
-        """Leave out the pools that have only workers of `excluded_worker_ids`."""
-        slot_count = self.count_used_slots(pool_key)
-        if slot_count and self.count_workers(pool_key) <= len(excluded_worker_ids):
+        """Leave out the pools that have no available worker beside those of `excluded_worker_ids`."""
+        slot_count, local_pool = self.count_used_slots(pool_key), self.local_pools.get(pool_key)
+        unavailable_count = self.sum_peer_loads(pool_key).unavailable_worker_count
+        unavailable_count += local_pool.unavailable_worker_count if local_pool else 0
+        if slot_count and self.count_workers(pool_key) - unavailable_count <= len(excluded_worker_ids):
             pools: list[PoolLoad | WorkerPool] = [*read_loads(self.list_serving_peers(pool_key), pool_key).values()]
-            if local_pool := self.local_pools.get(pool_key):
+            if local_pool:
                 pools.append(local_pool)
             for pool in pools:
-                if is_digest_of_subset(pool.worker_digest, excluded_worker_ids):
+                if not pool.worker_digest or is_digest_of_subset(pool.worker_digest, excluded_worker_ids):
                     slot_count -= pool.used_slot_count
         return slot_count > 0
 

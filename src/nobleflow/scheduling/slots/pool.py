@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from nobleflow.cluster.membership import FAILURE_TIMEOUT_SECONDS
-from nobleflow.cluster.pool_load import PoolLoad, hash_worker_id
+from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.dataplane.kernels import Integers
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
@@ -90,12 +90,11 @@ class WorkerPool:
         self._new_wallet_slot_seconds = 0.0
         """For how long after a worker has joined the pool keeps a slot for a wallet that has none."""
         self._last_join_at = -inf
-        self.worker_digest = 0
+        self.worker_digest = self.unavailable_worker_count = 0
 
     # Workers and their jobs.
 
     def add_worker(self, worker: WorkerState, now: float) -> None:
-        self.worker_digest ^= hash_worker_id(worker.worker_id)
         self.workers.append(worker)
         self._last_join_at, self._row_indexes = now, None
         worker.estimates.rank_decode_speed(self._median_step_seconds)
@@ -105,7 +104,6 @@ class WorkerPool:
             self.rank_workers()
 
     def remove_worker(self, worker: WorkerState) -> None:
-        self.worker_digest ^= hash_worker_id(worker.worker_id)
         self.workers.remove(worker)
         self._row_indexes = None
         self._count_slots(worker, -1)
@@ -130,6 +128,10 @@ class WorkerPool:
         self.overflow_worker_count += sign * worker.has_overflow_slot
         self._standby_slot_count += sign * worker.standby_slot_count
         self._idle_slot_count += sign * max(0, min(worker.idle_slot_count, worker.free_slot_count))
+        if worker.is_available:
+            self.worker_digest ^= worker.id_hash
+        else:
+            self.unavailable_worker_count += sign
 
     def add_job(self, job: Job, worker: WorkerState) -> None:
         """`job` holds a slot. Its wallet and priority must not change without `remove_job` or `confirm_admission`."""
@@ -282,6 +284,7 @@ class WorkerPool:
             sum(now - since > EXHAUSTION_SECONDS for since in self.demand.values()),
             ceil(AT_RISK_FACTOR * self.count_min_standby_tokens()),
             self.worker_digest,
+            self.unavailable_worker_count,
         )
 
     def review_fleet(

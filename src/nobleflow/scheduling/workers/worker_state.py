@@ -3,6 +3,7 @@
 from bisect import insort
 from math import inf
 
+from nobleflow.cluster.pool_load import hash_worker_id
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.prefills import predict_chunk_seconds, predict_full_chunk_seconds
 from nobleflow.dataplane.tables import INDEX_MASK, RowField
@@ -34,7 +35,7 @@ class WorkerState:
         self, worker_id: str, hello: Hello, history: WorkerHistory, max_slots: int, row: WorkerRow, now: float
     ) -> None:
         self.row = row
-        self.worker_id = worker_id
+        self.worker_id, self.id_hash = worker_id, hash_worker_id(worker_id)
         self.history, row.recent_job_count = history, history.recent_job_count
         self.max_slots = max_slots
         """Of its credential."""
@@ -58,6 +59,8 @@ class WorkerState:
         """The ordinary slots that no job uses; negative if a warm standby must be evicted."""
         self.has_overflow_slot = False
         """An unused slot that it has declared beyond `slot_count`."""
+        self.is_available = True
+        """It has a free slot, or the end of one of its streams may free one."""
         self.backoff_until = self.slow_until = -inf
         """Reset to -inf once they have passed."""
         self.suspected_at = -inf
@@ -110,6 +113,7 @@ class WorkerState:
         self.idle_slot_count = unused_count + min(origin_count, self.standby_slot_count) - self.standby_count
         promoted_count = min(origin_count - self.standby_count, self.standby_slot_count)
         self.free_slot_count = max(0, unused_count + promoted_count) if self.is_usable else 0
+        self.is_available = not self.is_silent if self.stream_count else self.is_usable
         row = self.row
         row.slot_count, row.free_slot_count = self.slot_count, self.free_slot_count
         row.idle_slot_count, row.standby_count = self.idle_slot_count, self.standby_count
