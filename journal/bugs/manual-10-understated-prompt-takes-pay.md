@@ -16,6 +16,3 @@ which the liar is asked first fails.
 
 **Cost.** After an overstated prompt, one more worker sees it, and the handoff waits up to 0.5 s if no such worker is
 free. Two liars, or one that is the only free worker, still succeed, which is part of [open-8](open-8-lying-workers.md).
-
-A tester (a model) showed, as pauses-4, that a liar also wins if the confirming worker is silent for 1.5 s. That was left: the
-protocol gives a worker 0.5 s to answer, and waiting longer would let a silent one stall the stream.

@@ -91,3 +91,26 @@ def test_close_selects_a_route_if_the_previous_one_was_dropped():
     non_member.processes[0].core._forwarder._request_routes.clear()
 
     assert_close_ends_charges(cluster, client)
+
+
+def test_concurrent_resumes_all_use_a_new_route_at_once():
+    cluster, _, members = start_stream(4)
+    [non_member] = (router for router in cluster.routers if router not in members)
+    for _ in range(8):
+        cluster.add_worker(router=members[0])
+    cluster.advance_time(2)
+    clients = [cluster.open_stream(router=members[0], answer_length=3000, max_tokens=3000) for _ in range(12)]
+    cluster.advance_time(1)
+    for client in clients:
+        client.disconnect()
+    cluster.isolate_router(non_member, members[:1])
+    cluster.advance_time(3.2)
+    offsets = {client: len(client.token_ids) for client in clients}
+
+    for client in clients:
+        client.connect(non_member)
+    cluster.run_until(lambda: any(len(client.token_ids) > offset for client, offset in offsets.items()))
+    cluster.advance_time(0.1)
+
+    assert all(len(client.token_ids) > offset for client, offset in offsets.items())
+    assert {client.response.process.router for client in clients} == {non_member}

@@ -10,7 +10,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, Accepted, JobRun, Report
 from nobleflow.router.core_config import CoreConfig
-from tests.simulation.cluster.behaviors import FinishEarly, Misreport, RefuseJobs
+from tests.simulation.cluster.behaviors import DelayPrepare, FinishEarly, Misreport, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 30
@@ -164,6 +164,22 @@ def test_one_understated_prompt_does_not_replace_a_worker_that_filled_the_contex
     writer = cluster.get_assigned_worker(client)
     liar = [worker for worker in cluster.workers if worker is not writer][liar_index]
     liar.behavior = [Misreport(Accepted, "prompt_token_count", 2000)]
+
+    assert settle_stream(cluster, client) == {writer.worker_id: 40}
+    assert client.end == ("length", 40) and not list_quarantined_ids(cluster)
+
+
+@pytest.mark.parametrize("liar_index", [0, 1])
+def test_understated_prompt_does_not_win_because_the_confirming_worker_answers_late(liar_index):
+    cluster = create_small_context_cluster(3)
+    for worker in cluster.workers:
+        worker.behavior = [Misreport(Accepted, "prompt_token_count", 4056)]
+    client = cluster.open_stream(answer_length=100, has_messages=True, prompt_length=2000)
+    cluster.run_until(lambda: client.token_ids)
+    writer = cluster.get_assigned_worker(client)
+    other_workers = [worker for worker in cluster.workers if worker is not writer]
+    other_workers.pop(liar_index).behavior = [Misreport(Accepted, "prompt_token_count", 2000)]
+    other_workers[0].behavior.append(DelayPrepare(1.5))
 
     assert settle_stream(cluster, client) == {writer.worker_id: 40}
     assert client.end == ("length", 40) and not list_quarantined_ids(cluster)

@@ -88,6 +88,9 @@ class SourceLease:
         for process_id in self._asked_ids:
             outbox.send(process_id, message)
 
+    def has_asked(self, process_id: ProcessId) -> bool:
+        return self.source_id is None and process_id in self._asked_ids
+
     def skip_search(self, outbox: Outbox, now: float) -> bool:
         """Leave out the repetition of a search that is due, or return False if it must be sent."""
         if self.source_id is not None or not self._skips_left:

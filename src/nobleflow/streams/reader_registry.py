@@ -89,6 +89,7 @@ class ReaderRegistry:
         self._request_ids = count(-1 - random.getrandbits(62), -1)
         self._next_silence_check_at = 0.0
         self._checked_at = clock.monotonic()
+        self._cut_link_ids: set[ProcessId] = set()
 
     def create_reader(self, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
         return Reader(self._context, wallet_id, next_offset, sink)
@@ -175,6 +176,7 @@ class ReaderRegistry:
         if now - self._checked_at > _PAUSE_SECONDS:
             self._extend_deadlines(now - self._checked_at, now)
         self._checked_at = now
+        self._repeat_lost_searches(now)
         for reader in self.leases.check_timeouts(now):
             reader.renew_lease(now)
         self._repeat_closes(now)
@@ -214,6 +216,14 @@ class ReaderRegistry:
         for lease in self.leases.ungrouped:
             if lease.source_id is None:
                 lease.start_search(now)
+
+    def _repeat_lost_searches(self, now: float) -> None:
+        """Searches are forwarded once a link is known to be cut. A skipped one could time out before its repetition."""
+        previous_ids, self._cut_link_ids = self._cut_link_ids, set(self._context.reachability.cut_link_ids)
+        if new_ids := self._cut_link_ids - previous_ids:
+            for lease, reader in list(self.leases.ungrouped.items()):
+                if any(map(lease.has_asked, new_ids)):
+                    reader.subscribe(now)
 
     def _repeat_closes(self, now: float) -> None:
         for reader_id, (lease, message) in list(self._context.pending_closes.items()):
