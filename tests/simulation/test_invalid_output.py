@@ -10,7 +10,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, Accepted, JobRun, Report
 from nobleflow.router.core_config import CoreConfig
-from tests.simulation.cluster.behaviors import DelayPrepare, FinishEarly, Misreport, RefuseJobs
+from tests.simulation.cluster.behaviors import FinishEarly, Misreport, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 ANSWER_LENGTH = 30
@@ -179,7 +179,10 @@ def test_understated_prompt_does_not_win_because_the_confirming_worker_answers_l
     writer = cluster.get_assigned_worker(client)
     other_workers = [worker for worker in cluster.workers if worker is not writer]
     other_workers.pop(liar_index).behavior = [Misreport(Accepted, "prompt_token_count", 2000)]
-    other_workers[0].behavior.append(DelayPrepare(1.5))
+    cluster.run_until(lambda: len(client.token_ids) >= 35)
+    other_workers[0].pause()
+    cluster.advance_time(1.5)
+    other_workers[0].machine.resume()
 
     assert settle_stream(cluster, client) == {writer.worker_id: 40}
     assert client.end == ("length", 40) and not list_quarantined_ids(cluster)

@@ -14,12 +14,10 @@ from nobleflow.protocol.worker import (
     Moved,
     Notice,
     PrefillProgress,
-    Prepare,
     RefusalReason,
     Refused,
     Report,
     Stop,
-    encode_frame,
 )
 
 POISON_TOKEN_ID = FIRST_BYTE_TOKEN_ID
@@ -47,17 +45,6 @@ class IgnoreFrames(Trait):
         return [] if type(frame).__name__ == self.frame_name else [frame]
 
     filter_received = filter_sent
-
-
-@dataclass
-class DelayPrepare(Trait):
-    delay_seconds: float
-
-    def filter_received(self, worker, frame):
-        if not isinstance(frame, Prepare):
-            return [frame]
-        worker.machine.call_later(self.delay_seconds, worker.link._agent_listener.handle_data, encode_frame(frame))
-        return []
 
 
 @dataclass

@@ -39,7 +39,7 @@ _LOSS_FENCE_FACTOR = 0.9
 """While the fleet loses workers, a silent one is less likely to return."""
 _REFUTING_WORKER_COUNT = 2
 _PROMPT_COUNT_TIMEOUT_SECONDS = 4.0
-"""How long a disputed prompt length waits for the count of a worker that has not answered."""
+"""How long a disputed prompt length waits for the count of a worker that is slow or busy."""
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
 _MAX_REFUND_SECONDS = 2.0
@@ -590,14 +590,14 @@ class Handoff:
 
     def _awaits_prompt_count(self, now: float) -> bool:
         """A worker that understates the prompt would get the primary's pay, so a second must agree if one is free."""
-        jobs, primary = self._candidates.jobs, self._primary
+        candidates, primary = self._candidates, self._primary
         if not (primary and self._has_full_context_claim):
             return False
-        if sum(job.is_accepted for job in jobs) >= _REFUTING_WORKER_COUNT:
+        if sum(job.is_accepted for job in candidates.jobs) >= _REFUTING_WORKER_COUNT:
             return False
-        may_answer = now < primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
-        is_answer_pending = may_answer and not all(job.is_accepted for job in jobs)
-        return is_answer_pending or not self._candidates.is_search_exhausted(now)
+        has_other_worker = self._context.directory.count_workers(candidates.pool_key) > _REFUTING_WORKER_COUNT
+        may_answer = has_other_worker and now < primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
+        return may_answer or not candidates.is_search_exhausted(now)
 
     def _find_agreed_end(self, state: State, now: float) -> EndStream | None:
         """Return the end on which enough workers agree, if any."""
