@@ -1,5 +1,7 @@
 # pauses-2: a retry got 402 for its own first attempt's reservation
 
+Status: open
+
 **Found by** an independent tester of the fixes to retries, pauses and workers (a model).
 
 **How it showed.** A call repeated a recent one, its connection became half-open, and the balance covered only one more
@@ -12,5 +14,8 @@ although that had completed.
 
 **Test.** `test_retry_beside_its_own_half_open_attempt_pays_once`, which now counts the streams.
 
-**Cost.** None. Routers learn only of a non-streaming call's completion, so after a refused or closed one the retry
-still starts a second stream.
+**Cost.** None.
+
+**What remains.** Routers learn only of a non-streaming call's completion, so after a refused or closed one the retry
+still starts a second stream. Expected to fail:
+`test_pauses_2_retry_after_a_closed_identical_call_joins_its_own_half_open_attempt`.

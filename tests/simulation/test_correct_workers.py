@@ -244,9 +244,32 @@ def test_no_process_repeats_the_move_of_a_guest():
     client.disconnect()
     client.connect(new_router)
     cluster.config = replace(cluster.config, models=(SIMULATED_MODEL,))
+    dial_router = worker.dial  # The move fails, because the worker cannot reach its target.
+    worker.dial = lambda url, listener: dial_router(new_router.url if url.startswith(old_router.url) else url, listener)
     old_router.start()
     cluster.run_until(cluster.is_ready)
     cluster.advance_time(6)
 
     for core in (router.processes[0].core for router in cluster.routers[1:]):
         assert not core.histories.get_history(worker.worker_id).allows_guest_move(core._clock.monotonic())
+
+
+def test_busy_worker_offers_its_slots_after_each_restart_of_the_router_with_its_model():
+    cluster = create_cluster_with_one_old_router()
+    old_router, new_router, _ = cluster.routers
+    cluster.add_worker(router=old_router)
+    client = start_stream(cluster, 1500)
+    cluster.config = replace(cluster.config, models=(SIMULATED_MODEL,))
+
+    for _ in range(2):
+        drain_router(cluster, old_router)
+        old_router.kill()
+        client.disconnect()
+        client.connect(new_router)
+        old_router.start()
+        cluster.run_until(cluster.is_ready)
+        cluster.advance_time(6)
+        new_client = cluster.open_stream(router=old_router, answer_length=5)
+        cluster.advance_time(2)
+
+        assert new_client.end == ("stop", 5) and not client.is_finished

@@ -294,8 +294,8 @@ FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length")
 """By finish code."""
 
 _MAX_SHORT_REQUEST_BYTES = 16 << 10
-_WORD_BOUNDARY = re.compile(r"[ \t\r\n]|[\u3041-\u3096\u4e00-\u9fa5][\u3001\u3002\uff01\uff0c\uff1a\uff1b\uff1f]")
-"""Whitespace, or punctuation after a Chinese or Japanese letter."""
+_WORD_BOUNDARY = re.compile(r"[ \t\r\n]|[\u3041-\u3096\u4e00-\u9fa5][\u3001\u3002\uff0c]")
+"""Whitespace, or a comma or full stop after a Chinese or Japanese letter. `bloom` splits at no other such mark."""
 _BLOCK_LENGTH = 768
 """A word of twice this length covers a block. 27,000 letters overflow a stack of 8 MiB, so 1,700 one of 512 KiB."""
 

@@ -17,6 +17,11 @@ def test_short_prompt_with_a_long_word_needs_a_permit(pattern, word_count):
     assert is_long_request(encode_request("word " * word_count + (pattern * 1536)[:1536] + " and more"))
 
 
+@pytest.mark.parametrize("mark", "\uff01\uff1a\uff1b\uff1f")
+def test_punctuation_that_some_pre_tokenizers_keep_inside_a_word_ends_none(mark):
+    assert is_long_request(encode_request(("a" * 498 + "字" + mark) * 31))
+
+
 @pytest.mark.parametrize(
     "line", ["Some words. ", "        return x\n", "这是一个句子。" * 60 + "\n", "这是一个句子\uff0c"], ids=len
 )

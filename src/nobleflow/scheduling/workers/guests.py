@@ -1,5 +1,6 @@
 """Workers of a model that this process does not serve. They stay only while they have jobs and no better router."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from random import Random
 
@@ -12,6 +13,9 @@ from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.session import WorkerSession
 
 _TOPIC = "guest_move"
+_ARRIVAL_TOPIC = "guest_arrival"
+_ARRIVAL_SECONDS = 1.0
+"""By then every process has the announcement of the move."""
 _IDLE_SECONDS = 1.5
 """A guest learns its pay in this time."""
 _FIRST_SEARCH_SECONDS = 3.0
@@ -39,6 +43,9 @@ class GuestTable:
         self._moved_worker_ids: list[bytes] = []
         """Announced by other processes. A worker that is sent back may return to any of them."""
         membership.subscribe_to_topic(_TOPIC, self._moved_worker_ids.append)
+        self._pending_worker_ids: dict[str, None] = {}
+        """Those whose last move is not known to have succeeded."""
+        membership.subscribe_to_topic(_ARRIVAL_TOPIC, lambda payload: self._complete_move(payload.decode()))
 
     def add_session(self, session: WorkerSession, hello: Hello, now: float) -> None:
         digest = compute_fingerprint_digest(hello.model_fingerprint)
@@ -47,17 +54,40 @@ class GuestTable:
     def remove_session(self, session: WorkerSession) -> None:
         self._guests.pop(session, None)
 
-    def review_sessions(self, now: float) -> list[WorkerSession]:
+    def review_sessions(self, sessions: Mapping[str, WorkerSession], now: float) -> list[WorkerSession]:
         """Move busy guests to routers that can offer their free slots. Return the idle ones, which must be closed."""
         while self._moved_worker_ids:
-            self._histories.get_history(self._moved_worker_ids.pop().decode()).record_guest_move(now)
+            self._record_move(self._moved_worker_ids.pop().decode(), now)
+        self._review_moves(sessions, now)
         for session, guest in self._guests.items():
-            if jobs := session.worker.jobs.values():
+            if session.worker.jobs:
                 guest.idle_deadline = now + _IDLE_SECONDS
-                if now >= guest.next_search_at and all(job.lease.source_id is not None for job in jobs):
+                if now >= guest.next_search_at and _reaches_all_leaders(session):
                     guest.next_search_at = now + _SEARCH_INTERVAL_SECONDS
                     self._move_guest(session, guest, now)
         return [session for session, guest in self._guests.items() if now > guest.idle_deadline]
+
+    def _record_move(self, worker_id: str, now: float) -> None:
+        self._histories.get_history(worker_id).record_guest_move(now)
+        self._pending_worker_ids[worker_id] = None
+
+    def _complete_move(self, worker_id: str) -> None:
+        self._histories.get_history(worker_id).clear_guest_move()
+        self._pending_worker_ids.pop(worker_id, None)
+
+    def _review_moves(self, sessions: Mapping[str, WorkerSession], now: float) -> None:
+        """Only a failed move delays the next. One has succeeded once the leaders of all jobs answer at its target."""
+        for worker_id in list(self._pending_worker_ids):
+            if self._histories.get_history(worker_id).allows_guest_move(now):
+                self._complete_move(worker_id)
+            elif (
+                (session := sessions.get(worker_id))
+                and session not in self._guests
+                and now > session.worker.connected_at + _ARRIVAL_SECONDS
+                and _reaches_all_leaders(session)
+            ):
+                self._complete_move(worker_id)
+                self._membership.announce_to_peers(_ARRIVAL_TOPIC, worker_id.encode())
 
     def _move_guest(self, session: WorkerSession, guest: _Guest, now: float) -> None:
         if not session.worker.history.allows_guest_move(now):
@@ -68,6 +98,10 @@ class GuestTable:
             if any(matches_pool_key(key, guest.model, guest.fingerprint_digest) for key in peer.load.pools)
         ]
         if urls:
-            session.worker.history.record_guest_move(now)
+            self._record_move(session.worker.worker_id, now)
             self._membership.announce_to_peers(_TOPIC, session.worker.worker_id.encode())
             self._move_worker(session, self._random.choice(urls), now)
+
+
+def _reaches_all_leaders(session: WorkerSession) -> bool:
+    return all(job.lease.source_id is not None for job in session.worker.jobs.values())

@@ -85,6 +85,9 @@ class WorkerHistory:
     def record_guest_move(self, now: float) -> None:
         self.guest_moved_at = now
 
+    def clear_guest_move(self) -> None:
+        self.guest_moved_at = -inf
+
     def allows_guest_move(self, now: float) -> bool:
         """The worker may be unable to reach the target, or be sent back because the target cannot reach a leader."""
         return now - self.guest_moved_at >= _GUEST_MOVE_INTERVAL_SECONDS

@@ -311,7 +311,7 @@ class WorkerRegistry:
         self._evacuation.review_silent_leaders(read_at, now)
         if not self.slots.is_draining:
             self._evacuation.review_quorum(self.sessions.values(), now, has_quorum=self.accepts_workers)
-        for session in self._guests.review_sessions(now):
+        for session in self._guests.review_sessions(self.sessions, now):
             self.close_session(session, keeps_jobs=True)
 
     def handle_stall(self, now: float) -> None:
