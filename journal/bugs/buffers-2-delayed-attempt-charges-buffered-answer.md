@@ -1,7 +1,5 @@
 # buffers-2: a delayed streaming attempt makes a buffered answer chargeable
 
-Status: open
-
 **Found by** an independent tester of the fixes to a stream's life (a model).
 
 **How it showed.** A streaming attempt waited at a paused router, and arrived during its non-streaming repeat, which
@@ -10,10 +8,10 @@ then closed. The caller paid 353 credits without any response.
 **Cause.** The leader proposes ACKNOWLEDGE for any streaming reader. That reader's response, and so its verification,
 begins only after the record has committed.
 
-**Fix.** None was tried. The reader would have to be verified before its response begins.
+**Fix.** By the rule of [buffers-1](buffers-1-half-open-repeat-is-billed.md), the reader is verified with a byte of its
+status line, and only then is ACKNOWLEDGE proposed. Until that commits, it gets neither the receipt nor tokens.
 
-**Test.** `test_buffers_2_half_open_streaming_attempt_leaves_a_buffered_answer_free`, expected to fail.
+**Test.** `test_half_open_streaming_attempt_leaves_a_buffered_answer_free` in `tests/simulation/test_proof_of_presence.py`.
 
-**Cost.** None.
-
-**What remains.** All of it.
+**Cost.** A streaming repeat of a buffered answer begins one round trip later. Not measured. A network failure between
+its verification and its response is [open-7](open-7-half-open-caller-is-charged.md).

@@ -38,7 +38,11 @@ A hedge whose receipt has reached the client's kernel, but not its program, stil
 that is reset without a FIN. The router cannot tell those from a client that has read the receipt.
 
 Our OpenAI transports report such a close by its key ([limits-2](limits-2-abort-before-receipt.md)), and any client may.
-The native clients do not, because a native disconnect never cancels.
+So do the native clients, if they generated the key and have no receipt, because nothing could resume that stream: Python
+when the stream is closed or dropped or its client is closed, and JavaScript when its signal aborts a read. That costs one
+request, for which closing the Python client waits up to 1 s. The test is
+`test_native_stream_without_a_receipt_is_cancelled_unless_it_has_the_callers_key`. With the application's own key they
+report nothing, because it may repeat the request. Neither does a JavaScript stream that is dropped after an error.
 
 Expected to fail, in `tests/known_issues/test_billing_issues.py`:
 `test_open_13_reservation_is_released_if_a_reset_crosses_the_receipt`.

@@ -20,6 +20,9 @@ When the answer is complete, the leader [verifies its reader](record-1-caller-wi
 writes the first byte of the status line, and END is proposed only after the client has acknowledged it. A caller that
 does not is treated like one that has closed: its answer is free, or waits for a repeat with its key.
 
+The caller of a background request is verified in the same way after ACCEPT has committed, and ACKNOWLEDGE waits for
+that. Before, it paid if its network failed at any time after its request, which is seconds behind a slow ledger.
+
 ## Failed attempts and rejected options
 
 Sending the answer before END commits makes the charge and the delivery agree if the router is killed, but gives one
@@ -29,24 +32,39 @@ arrives", which cannot be restored.
 ## Test
 
 `test_whole_answer_is_free_if_its_caller_vanishes_shortly_before_the_end` in
-`tests/simulation/test_reader_verification.py`.
+`tests/simulation/test_reader_verification.py`, and
+`test_background_caller_pays_nothing_if_its_network_fails_before_the_acceptance` in
+`tests/simulation/test_proof_of_presence.py`.
 
 ## Cost
 
 A non-streaming response waits for one more round trip to its client, and for a delayed ACK, which takes 40 ms on Linux.
-Not measured.
+Not measured. A background request waits for the same before its stream runs.
 
 ## What remains
 
 A failure between that acknowledgement and the response's arrival, which is one commit and a round trip, still charges
-an answer that did not arrive. No fix is possible: the charge and the delivery happen on different machines, and
-whichever is second can fail. A repeat with the same key gets the answer.
+an answer that did not arrive. A repeat with the same key gets the answer.
 
-The caller of a background request is not verified, so it pays if its network fails at any time between its request and
-the receipt's arrival. That is usually milliseconds, but seconds behind a slow ledger.
+No protocol has both of these properties, if a connection can fail permanently and every stream is settled in finite time:
 
-Behind a proxy, the proxy's TCP answers the verification, so its timeouts decide when a caller is gone. A streaming repeat
-that joins a buffered answer makes it chargeable before that repeat is verified.
+1. A caller that got neither text nor a receipt pays nothing.
+2. A caller that got a whole answer pays for it, and one that got a background receipt has its stream run and charged.
+
+Take a run without faults. Let P be the packet with which the caller first has the answer or the receipt. In run A the
+connection fails just before P arrives, and in run B just after, before the caller has sent anything else. The caller
+never returns. The cluster receives the same packets at the same times in both runs, so it settles both alike. Property 1
+requires no charge in A, and property 2 requires one in B. Further round trips only change which packet is P.
+
+So a design can only choose which property fails in that window. Charging after P is acknowledged, or refunding without
+that acknowledgement, keeps 1. But then any caller gets every answer free by dropping its last ACK, and a background
+stream whose receipt has arrived may never run. We keep 2, whose failure the caller can repair with its key.
+
+The proof does not cover the window's length, which is greater in two cases:
+
+- Behind a proxy, the proxy's TCP answers the verification, so its timeouts decide when a caller is gone.
+- A streaming background request on `/v1/responses` with a very long prompt is verified before the prompt's check, and
+  gets its receipt after it.
 
 Expected to fail, in `tests/known_issues/test_billing_issues.py`:
 `test_open_7_caller_pays_nothing_if_its_network_fails_as_the_response_is_sent`.

@@ -24,6 +24,4 @@ The last probe, after 26 s, is gone, which leaves a byte for the verification.
 
 A half-closed caller that leaves after 6 s may be noticed only at the end of its answer, which is free.
 
-## What remains
-
-A second verification of such a caller, after a change of leader within the last round trips, has no byte left.
+A second verification of such a caller has no byte left, and [waits for a TCP keepalive](buffers-1-half-open-repeat-is-billed.md).

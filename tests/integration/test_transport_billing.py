@@ -55,7 +55,7 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
 
 @asynccontextmanager
 async def start_discarding_proxy(cluster):
-    """Yield the URL of a proxy that discards the responses of chat completions."""
+    """Yield the URL of a proxy that discards the responses of chat completions and of new native streams."""
     router_url = urlsplit(cluster.router_urls[0])
 
     async def copy_bytes(reader, writer, is_discarded=False):
@@ -67,7 +67,7 @@ async def start_discarding_proxy(cluster):
     async def relay_connection(client_reader, client_writer):
         router_reader, router_writer = await asyncio.open_connection(router_url.hostname, router_url.port)
         router_writer.write(request_line := await client_reader.readline())
-        is_call = b"/chat/completions" in request_line
+        is_call = b"/chat/completions" in request_line or request_line.startswith(b"POST /v1/streams ")
         await asyncio.gather(
             copy_bytes(client_reader, router_writer), copy_bytes(router_reader, client_writer, is_call)
         )
@@ -141,3 +141,58 @@ async def test_program_that_ends_after_a_call_without_a_response_cancels_it(star
     assert len(reservations) == len(modes)
     for reservation in reservations:
         await probe.wait_for_settlement(reservation.receipt)
+
+
+NATIVE_JAVASCRIPT_PROGRAM = """
+import { NobleflowClient } from "../nobleflow.js";
+const [url, apiKey, model, mode] = process.argv.slice(1);
+const body = { model, messages: [{ role: "user", content: "Hello" }], max_tokens: 2000, ignore_eos: true };
+const options = { signal: AbortSignal.timeout(2000), idempotencyKey: mode === "own_key" ? mode : undefined };
+await new NobleflowClient({ routerUrls: [url], apiKey }).createStream(body, options).readText().catch(() => null);
+"""
+NATIVE_PYTHON_PROGRAM = """
+import asyncio, contextlib, gc, os, sys
+from nobleflow.client import AsyncClient
+url, api_key, model, mode = sys.argv[1:]
+body = dict(model=model, messages=[{"role": "user", "content": "Hello"}], max_tokens=2000, ignore_eos=True)
+async def abandon_stream():
+    async with AsyncClient(url, api_key) as client:
+        stream = client.create_stream(idempotency_key=mode if mode == "own_key" else None, **body)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(stream.read_text(), 2)
+        if mode == "close_stream":
+            await stream.aclose()
+        elif mode == "drop_stream":
+            del stream
+        else:
+            return
+        for _ in range(10):
+            gc.collect()
+            await asyncio.sleep(0.2)
+        os._exit(0)  # Closing the client would also send the report.
+asyncio.run(abandon_stream())
+"""
+
+
+async def test_native_stream_without_a_receipt_is_cancelled_unless_it_has_the_callers_key(
+    start_probe: ProbeFactory, language: str
+):
+    probe = await start_probe(balance=100_000, worker_count=2)
+    cluster, wallet = probe.cluster, probe.wallet
+    command, modes = [sys.executable, "-c", NATIVE_PYTHON_PROGRAM], ["close_stream", "drop_stream", "close_client"]
+    if language == "javascript":
+        command, modes = ["node", "--input-type=module", "--eval", NATIVE_JAVASCRIPT_PROGRAM], ["abort"]
+
+    receipts = {}
+    async with start_discarding_proxy(cluster) as proxy_url:
+        for mode in ["own_key", *modes]:
+            arguments = proxy_url, wallet.api_key, cluster.model, mode
+            process = await asyncio.create_subprocess_exec(*command, *arguments, cwd=SCRIPT_DIRECTORY)
+            assert await process.wait() == 0
+            page = await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))
+            [receipts[mode]] = {item.receipt for item in page.receipts} - set(receipts.values())
+
+    for mode in modes:
+        await probe.wait_for_settlement(receipts[mode])
+    page = await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))
+    assert [item.receipt for item in page.receipts if item.state != "settled"] == [receipts["own_key"]]

@@ -9,7 +9,7 @@ from nobleflow.protocol.ledger import Reserve
 from nobleflow.streams.caller import REATTACHMENT_SECONDS
 from nobleflow.streams.unpaid_work import UNPAID_TOKEN_ALLOWANCE
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation import test_reader_changes, test_wallet_limits
+from tests.simulation import test_wallet_limits
 from tests.simulation.cluster import client_sockets
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -224,32 +224,3 @@ def test_charges_3_call_pays_once_if_its_first_attempt_arrives_between_two_retri
         cluster.advance_time(10)
 
     assert get_wallet_amounts(cluster) == (20, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="buffers-1: a non-streaming reader counts as verified")
-def test_buffers_1_half_open_non_streaming_repeat_is_not_billed():
-    with check_setup():
-        cluster = create_cluster()
-        first = cluster.open_stream(api="chat", idempotency_key="key", answer_length=190)
-        cluster.run_until(lambda: first.token_times)
-        first.disconnect()
-        cluster.advance_time(1)
-        token_count = cluster.query_stream(first.receipt).token_count
-
-        cluster.send_request(replace(first.request, is_streaming=False)).disconnect(is_half_open=True)
-        cluster.advance_time(10)
-
-    assert cluster.query_stream(first.receipt).token_count == token_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="buffers-2: an unverified reader causes ACKNOWLEDGE")
-def test_buffers_2_half_open_streaming_attempt_leaves_a_buffered_answer_free():
-    with check_setup():
-        cluster, first, repeat = test_reader_changes.start_non_streaming_repeat(0, is_half_open=True)
-
-        cluster.send_request(first.request, cluster.routers[0]).disconnect(is_half_open=True)
-        cluster.advance_time(1)
-        repeat.disconnect()
-        cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), timeout_seconds=400, step_seconds=1)
-
-    assert get_wallet_amounts(cluster) == (0, 0)

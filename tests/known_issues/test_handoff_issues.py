@@ -5,10 +5,8 @@ from math import inf
 import pytest
 
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation import test_reader_changes
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_invalid_output import settle_stream
-from tests.simulation.test_reader_changes import ENDLESS
 from tests.simulation.test_warm_standbys import ANSWER_LENGTH, create_cluster, finish_stream, open_stream, start_stream
 
 
@@ -36,23 +34,3 @@ def test_handoffs_7_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a
         assert len(client.token_ids) == ANSWER_LENGTH and client.get_longest_stall() < 0.7
 
     assert [assignment.cause for assignment in finish_stream(cluster, new_client)] == ["first", "preempted"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slots-8: the journal records the close as revoked")
-def test_slots_8_close_survives_a_delayed_request_and_a_change_of_leader():
-    with check_setup():
-        cluster = test_reader_changes.create_cluster_with_one_slot()
-        client = cluster.open_stream(router=cluster.routers[0], api="chat", **ENDLESS)
-        cluster.advance_time(1)
-        leader, relay = cluster.list_processes()[:2]
-        [reader] = leader.core._reader_registry.readers.values()
-        request = reader._build_request()
-        client.disconnect()
-        cluster.advance_time(0.5)
-
-        leader.core.receive_messages(relay.info.process_id, [request])
-        cluster.advance_time(0.5)
-        cluster.routers[0].kill()
-        cluster.advance_time(15)
-
-    assert not cluster.ledger.count_open_reservations()

@@ -80,7 +80,9 @@ class _ConnectionSink:
         return self._reader is not None and self._reader.is_started
 
     def verify_client(self, callback: Callable[[], None]) -> None:
-        """No token may be charged for a sink that delivers none."""
+        """No token may be charged for a sink that delivers none, so it gives a proof only to get the receipt."""
+        if not self.has_started_reader():
+            self._start_verification(callback)
 
     def _observe_connection(self) -> None:
         if self._request.connection.transport.is_closing():

@@ -1,26 +1,23 @@
 """The asynchronous client of the native API."""
 
 import asyncio
-import contextlib
 import ssl
 import weakref
 from collections.abc import Sequence
-from functools import partial
 from typing import Self, TypeVar, Unpack
 from urllib.parse import quote
 
 import aiohttp
 import msgspec
 
-from nobleflow.client.attempts import ATTEMPT_ERRORS, DocumentAttempt, Request, handle_failure
+from nobleflow.client.attempts import Request, fetch_document
+from nobleflow.client.close_reports import CloseReports
 from nobleflow.client.failover import (
     DEFAULT_HEDGE_AFTER_SECONDS,
     DEFAULT_IDLE_TIMEOUT_SECONDS,
     DEFAULT_RETRY_TIMEOUT_SECONDS,
-    Failover,
     RouterPool,
 )
-from nobleflow.client.hedging import HedgedReader
 from nobleflow.client.inherited_sockets import create_socket
 from nobleflow.client.stream import AsyncStream
 from nobleflow.protocol.client_api import (
@@ -68,6 +65,7 @@ class AsyncClient:
             timeout=aiohttp.ClientTimeout(total=None),
         )
         self._streams: weakref.WeakSet[AsyncStream] = weakref.WeakSet()
+        self._close_reports = CloseReports(self._session, self._pool)
 
     async def __aenter__(self) -> Self:
         return self
@@ -79,11 +77,18 @@ class AsyncClient:
         """Also closes the client's streams."""
         async with self._session:
             await asyncio.shield(asyncio.gather(*(stream.aclose() for stream in self._streams)))
+            await self._close_reports.finish_reports()
 
     def create_stream(self, *, idempotency_key: str | None = None, **request: Unpack[StreamRequest]) -> AsyncStream:
         """Return a stream that is requested on its first iteration. It is billed once, however often it retries."""
         body = msgspec.json.encode(request)
-        stream = AsyncStream(self._session, self._pool, request_body=body, idempotency_key=idempotency_key)
+        stream = AsyncStream(
+            self._session,
+            self._pool,
+            request_body=body,
+            idempotency_key=idempotency_key,
+            close_reports=self._close_reports,
+        )
         self._streams.add(stream)
         return stream
 
@@ -123,14 +128,5 @@ class AsyncClient:
     async def _fetch(
         self, method: str, path: str, document_type: type[DocumentT], hedge_after_seconds: float | None = None
     ) -> DocumentT:
-        failover = Failover(self._pool)
-        reader = HedgedReader(failover, partial(DocumentAttempt, self._session, Request(method, path)))
-        async with contextlib.aclosing(reader):
-            while True:
-                try:
-                    body = await reader.read(hedge_after_seconds)
-                except ATTEMPT_ERRORS as error:
-                    await handle_failure(failover, error)
-                else:
-                    failover.record_progress()
-                    return msgspec.json.decode(body, type=document_type)
+        body = await fetch_document(self._session, self._pool, Request(method, path), hedge_after_seconds)
+        return msgspec.json.decode(body, type=document_type)

@@ -1,17 +1,19 @@
 """One HTTP request to one router. Each wait has its own timeout, so time spent in the caller's loop does not count."""
 
 import asyncio
+import contextlib
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
-from typing import Generic
+from functools import partial
+from typing import ClassVar, Generic
 
 import aiohttp
 import msgspec
 
 from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.events import EventParser
-from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover
-from nobleflow.client.hedging import ValueT
+from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
+from nobleflow.client.hedging import HedgedReader, ValueT
 from nobleflow.protocol.client_api import ErrorDocument
 
 ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
@@ -31,6 +33,8 @@ class Request:
 class _NativeAttempt(ABC, Generic[ValueT]):
     """The first `read` sends the request."""
 
+    _SUCCESS_STATUSES: ClassVar[tuple[int, ...]] = (200,)
+
     def __init__(self, session: aiohttp.ClientSession, request: Request, router_url: str) -> None:
         self._session = session
         self._request = request
@@ -40,7 +44,7 @@ class _NativeAttempt(ABC, Generic[ValueT]):
     async def read(self) -> ValueT:
         response = self._response or await self._send_request()
         async with asyncio.timeout(self._request.read_timeout_seconds):
-            if response.status != 200:
+            if response.status not in self._SUCCESS_STATUSES:
                 raise _parse_error(response.status, await response.read())
             return await self._read_body(response)
 
@@ -61,6 +65,8 @@ class _NativeAttempt(ABC, Generic[ValueT]):
 
 
 class DocumentAttempt(_NativeAttempt[bytes]):
+    _SUCCESS_STATUSES = (200, 204)
+
     async def _read_body(self, response: aiohttp.ClientResponse) -> bytes:
         return await response.read()
 
@@ -76,6 +82,23 @@ class EventAttempt(_NativeAttempt[list[tuple[bytes, bytes]]]):
         if data := await response.content.readany():
             return self._parser.parse_events(data)
         raise ConnectionResetError("the response ended without an end marker")
+
+
+async def fetch_document(
+    session: aiohttp.ClientSession, pool: RouterPool, request: Request, hedge_after_seconds: float | None
+) -> bytes:
+    """Send an idempotent request to the routers in turn, and return the body of its response."""
+    failover = Failover(pool)
+    reader = HedgedReader(failover, partial(DocumentAttempt, session, request))
+    async with contextlib.aclosing(reader):
+        while True:
+            try:
+                body = await reader.read(hedge_after_seconds)
+            except ATTEMPT_ERRORS as error:
+                await handle_failure(failover, error)
+            else:
+                failover.record_progress()
+                return body
 
 
 async def handle_failure(failover: Failover, error: Exception) -> None:

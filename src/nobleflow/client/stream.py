@@ -15,6 +15,7 @@ import aiohttp
 from msgspec.json import decode
 
 from nobleflow.client.attempts import ATTEMPT_ERRORS, EventAttempt, Request, handle_failure
+from nobleflow.client.close_reports import CloseReports
 from nobleflow.client.errors import ApiError, NobleflowError, StreamInterruptedError
 from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader
@@ -26,7 +27,8 @@ class AsyncStream:
     """An asynchronous iterator of `Tokens`. It ends only at the done marker; every other outcome raises.
 
     Leaving a loop over it, cancelling a read or dropping it disconnects, which pauses billing but does not cancel the
-    stream. The next read reconnects, unless the stream has been closed.
+    stream. The next read reconnects, unless the stream has been closed. A stream that is closed or dropped with neither
+    a receipt nor the application's idempotency key is cancelled, because nothing could resume it.
     """
 
     def __init__(
@@ -38,6 +40,7 @@ class AsyncStream:
         idempotency_key: str | None = None,
         receipt: str | None = None,
         next_offset: int = 0,
+        close_reports: CloseReports | None = None,
     ) -> None:
         self.receipt = receipt
         """Set once the stream is accepted."""
@@ -57,6 +60,7 @@ class AsyncStream:
         self._idempotency_key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         self._attempt_indexes = count() if idempotency_key is None else None
         """None for the application's key, which an earlier call may have sent."""
+        self._close_reports = close_reports if idempotency_key is None else None
         self._events: deque[tuple[bytes, bytes]] = deque()
         self._unreturned_tokens: deque[Tokens] = deque()
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -66,6 +70,9 @@ class AsyncStream:
 
     def __del__(self) -> None:
         self.schedule_disconnect()
+        if self._loop and self._close_reports and self.receipt is None:
+            with contextlib.suppress(RuntimeError):  # The loop is closed.
+                self._loop.call_soon_threadsafe(self._close_reports.start_report, self._idempotency_key)
 
     @property
     def next_offset(self) -> int:
@@ -104,6 +111,8 @@ class AsyncStream:
     async def aclose(self) -> None:
         """Disconnect for good. A read that is in progress raises."""
         self._is_closed = True
+        if self._close_reports:
+            self._close_reports.start_report(self._idempotency_key)
         if self._read_scope is None:
             await self._close_connections()
         elif not self._read_scope.expired():
@@ -174,8 +183,16 @@ class AsyncStream:
                 await self._reader.aclose()
                 if not isinstance(error, ATTEMPT_ERRORS):
                     raise
-                await handle_failure(self._failover, error)
+                try:
+                    await handle_failure(self._failover, error)
+                except ApiError:
+                    self._record_answer()
+                    raise
                 self._failure_count += 1
+
+    def _record_answer(self) -> None:
+        if self._close_reports:
+            self._close_reports.unanswered_keys.discard(self._idempotency_key)
 
     def _create_attempt(self, router_url: str) -> EventAttempt:
         idle_seconds = self._pool.idle_timeout_seconds
@@ -184,6 +201,8 @@ class AsyncStream:
             headers = {"Idempotency-Key": self._idempotency_key, "Content-Type": "application/json"}
             if self._attempt_indexes:
                 headers["Nobleflow-Attempt"] = str(next(self._attempt_indexes))
+            if self._close_reports:
+                self._close_reports.unanswered_keys.add(self._idempotency_key)
             timeout_seconds = self._failover.response_timeout_seconds
             request = Request("POST", "/v1/streams", self._request_body, headers, timeout_seconds, idle_seconds)
         else:
@@ -204,6 +223,7 @@ class AsyncStream:
                 accepted = decode(data, type=Accepted)
                 self.receipt, self.resume_token = accepted.receipt, accepted.resume_token
                 self._request_body = None
+                self._record_answer()
                 self._failover.record_progress()
             case b"done":
                 self._done = decode(data, type=Done)

@@ -24,6 +24,7 @@ def compute_unread_interval(resume_window_seconds: float) -> float:
 class Caller:
     __slots__ = (
         "_closed_at",
+        "_has_verified_consumer",
         "_inherited_unread_seconds",
         "_is_absence_recorded",
         "_is_close_recorded",
@@ -61,7 +62,7 @@ class Caller:
         self.expects_reader = False
         """The last reader was detached by its router, and not by its client."""
         self.has_closed = self._is_close_recorded = state.is_closed_by_caller
-        self.is_consuming = self.lends_slot = self.has_reported_close = False
+        self.is_consuming = self.lends_slot = self.has_reported_close = self._has_verified_consumer = False
         self._unread_since = self._recorded_at = self._closed_at = now
         self._unbilled_since: float | None = now
         self._inherited_unread_seconds = state.elapsed_window_seconds
@@ -90,7 +91,7 @@ class Caller:
 
     @property
     def awaits_cancellation(self) -> bool:
-        return self.has_closed and not self.is_consuming
+        return self.has_closed and not self._has_verified_consumer
 
     @property
     def awaits_return_record(self) -> bool:
@@ -121,13 +122,14 @@ class Caller:
             self.is_acknowledged = self.is_acknowledgement_committed = False
         return is_revoked
 
-    def handle_reader(self, first_reader_id: int, verified_since: float | None) -> None:
+    def handle_reader(self, first_reader_id: int, verified_since: float | None, *, is_buffered: bool) -> None:
         """`verified_since` is a time after which the client has acknowledged data. A delayed request has none."""
         if first_reader_id != self._sole_reader_id:
             self._sole_reader_id = None
         if verified_since is not None and verified_since >= self._closed_at:
             self.has_closed = False
-        self._lacks_receipt &= not self.is_acknowledgement_committed
+        if self.is_acknowledgement_committed and not is_buffered:  # A buffered reader sends no receipt before END.
+            self._lacks_receipt = False
 
     def handle_detached_reader(self, *, has_successor: bool) -> None:
         self.expects_reader = has_successor
@@ -139,10 +141,11 @@ class Caller:
         if not self.consumes_without_reader:
             self.has_closed, self._closed_at = True, now
 
-    def update_presence(self, now: float, *, has_reader: bool, is_billable: bool) -> bool:
+    def update_presence(self, now: float, *, has_reader: bool, has_verified_reader: bool, is_billable: bool) -> bool:
         """Return whether a later leader needs an UNREAD to know the same."""
-        if self._unbilled_since is None and now > self._closed_at + CANCELLATION_DELAY_SECONDS:
-            self.has_closed = False  # Another billed reader has outlasted the close.
+        if self._has_verified_consumer and now > self._closed_at + CANCELLATION_DELAY_SECONDS:
+            self.has_closed = False  # Another verified reader has outlasted the close.
+        self._has_verified_consumer = has_verified_reader or self.consumes_without_reader
         is_consuming = has_reader or self.consumes_without_reader
         if is_consuming != self.is_consuming:
             self.is_consuming, self._unread_since = is_consuming, now

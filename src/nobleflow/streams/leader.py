@@ -168,6 +168,7 @@ class StreamLeader:
             self.release_stream()
         elif type(record) is Acknowledge:
             self._caller.handle_committed_acknowledgement()
+            self._share_caller_state(now)
             self._send_receipt(now)
             self._review_consumers(now)
         elif type(record) is Resume:
@@ -316,9 +317,10 @@ class StreamLeader:
         is_withheld = not request.is_buffered and self._must_withhold_stream()
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
             verified_since = self._subscriptions.get_answered_challenge(request.reader_id)
-            self._caller.handle_reader(request.first_reader_id or request.reader_id, verified_since)
+            first_reader_id = request.first_reader_id or request.reader_id
+            self._caller.handle_reader(first_reader_id, verified_since, is_buffered=request.is_buffered)
             if not request.is_searching or process_id == self._context.outbox.local_id:
-                if self.state.info and not request.is_buffered:
+                if verified_since is not None and not (request.is_buffered or self._caller.is_acknowledged):
                     self._acknowledge_receipt(now)
                 self._deliver_whole_answer(now, request)
             if self._phase is Phase.PAUSED:
@@ -330,7 +332,7 @@ class StreamLeader:
         """Accept no token until a client has acknowledged new data."""
         if self.state.info and self._phase < Phase.ENDING:
             self._subscriptions.replace_challenges(now)
-            if not self._must_withhold_stream() or self._caller.awaits_whole_answer:
+            if not (self._must_withhold_stream() and self._caller.is_acknowledgement_committed):
                 self._subscriptions.publish_update()
             self._review_consumers(now)
 
@@ -394,12 +396,16 @@ class StreamLeader:
         if not self._subscriptions.has_open_reader and not self._writer.row.next_offset:
             if self._caller.handle_missed_receipt() and self._phase < Phase.ENDING:
                 self._segment.append_record(Unread(self._stream_index, is_closed_by_caller=False))
-        elif self.request.is_background and not self._caller.is_acknowledgement_committed:
-            self._acknowledge_receipt(now)
+            self._share_caller_state(now)
         else:
             self._subscriptions.publish_update()
 
+    def _share_caller_state(self, now: float) -> None:
+        is_acknowledged, has_closed = self._caller.is_acknowledgement_committed, self._caller.has_closed
+        self._subscriptions.set_caller_state(now, is_acknowledged=is_acknowledged, has_closed=has_closed)
+
     def _acknowledge_receipt(self, now: float) -> None:
+        self._review_consumers(now)  # An UNREAD that revokes a close would also revoke an earlier ACKNOWLEDGE.
         if self._phase < Phase.ENDING and self._caller.acknowledge_receipt():
             self._segment.append_record(Acknowledge(self._stream_index))
             if self._finish_reason:
@@ -414,14 +420,14 @@ class StreamLeader:
         if self._phase >= Phase.ENDING:
             return
         caller, had_lent_slot = self._caller, self._caller.lends_slot
-        has_paying_reader = self._subscriptions.has_verified_reader
-        if not (self._writer.row.next_offset or caller.is_buffered or self._start_buffering()):
-            has_paying_reader = self._subscriptions.has_verified_streaming_reader
-        is_reader_unproven = self.request.is_background and self.state.info and not caller.is_acknowledged
-        has_reader = not (self._subscriptions.is_empty or is_reader_unproven)
+        if not (self._writer.row.next_offset or caller.is_buffered):
+            self._start_buffering()
+        self._share_caller_state(now)
+        has_reader, is_verified = not self._subscriptions.is_empty, self._subscriptions.has_verified_reader
+        has_payer = caller.pays_without_reader if self.request.is_background else is_verified
         # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
-        is_billable = has_paying_reader or caller.pays_without_reader or not self.state.assignments
-        if caller.update_presence(now, has_reader=has_reader, is_billable=is_billable):
+        is_billable = has_payer or not self.state.assignments
+        if caller.update_presence(now, has_reader=has_reader, has_verified_reader=is_verified, is_billable=is_billable):
             lost_at = self._subscriptions.lost_at
             left_at = self._segment.convert_to_unix_time(now if lost_at is None else lost_at)
             self._segment.append_record(
@@ -444,19 +450,20 @@ class StreamLeader:
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
         self._apply_event(Event.CONSUMER_PRESENT if caller.is_consuming and is_billable else Event.CONSUMER_ABSENT, now)
 
-    def _start_buffering(self) -> bool:
-        """Return whether BUFFER was proposed. Non-streaming repeats must not make the first tokens chargeable."""
-        if not self._subscriptions.has_only_buffered_readers:
-            return False
+    def _start_buffering(self) -> None:
+        """Propose BUFFER if only non-streaming repeats are verified. They must not make the first tokens chargeable."""
+        subscriptions = self._subscriptions
+        has_verified_repeat = subscriptions.has_verified_reader and not subscriptions.has_verified_streaming_reader
+        if not (has_verified_repeat or subscriptions.has_only_buffered_readers):
+            return
         request = replace(self.request, is_buffered=True)
         if error := self._context.unpaid_work.check_request(request):
-            self._subscriptions.refuse_readers(error)
-            return False
-        self.request = request
-        self._context.unpaid_work.count_open_stream(request, 1)
-        self._caller.start_buffering()
-        self._segment.append_record(Buffer(self._stream_index))
-        return True
+            subscriptions.refuse_buffered_readers(error)  # If possible before their verification revokes a close.
+        elif has_verified_repeat:
+            self.request = request
+            self._context.unpaid_work.count_open_stream(request, 1)
+            self._caller.start_buffering()
+            self._segment.append_record(Buffer(self._stream_index))
 
     def _release_unread_quota(self) -> None:
         if self._caller.stop_lending_slot():

@@ -87,8 +87,8 @@ class ReaderUpdate(RelayMessage, tag="r_update"):
     granted_id: int = 0
     challenge: float | None = None
     """Identifies the subscription. No token is journaled for the reader until a `Subscribe` returns this value."""
-    is_answer_complete: bool = False
-    """A buffered answer is charged as soon as its reader returns `challenge`."""
+    requires_proof: bool = False
+    """The client must be verified for `challenge` even if its response has not begun."""
 
     def get_end_offset(self, requested_offset: int) -> int:
         """Return the offset that a reader at `requested_offset` reaches with this update's backlog."""

@@ -175,11 +175,16 @@ class Reader:
             )
             if cancels:
                 self._context.pending_closes[self.reader_id] = self.lease, message
-            if self.lease.source_id is not None:
-                self.lease.send_renewal(self._context.outbox, message, self._context.clock.monotonic())
+            self.lease.send_renewal(self._context.outbox, message, self._context.clock.monotonic())
             self._leave_local_source(self.lease)
         self._unregister()
         self._output.release()
+
+    def _abandon_lease(self, lease: SourceLease) -> None:
+        """Let a remote subscription expire, so that its leader attributes the loss to this router."""
+        self._context.leases.remove_lease(lease)
+        self._leave_local_source(lease)
+        self.lease = None
 
     def _leave_local_source(self, lease: SourceLease) -> None:
         """A search also asks this process, whose subscription never expires, even if its answer was not used."""
@@ -197,6 +202,8 @@ class Reader:
             return
         self._context.leases.confirm_lease(lease, source_id, update.granted_id, now)
         if not self.is_started:
+            if update.info is None and update.requires_proof:
+                self._receive_challenge(update)
             if update.info is None or update.info.receipt != self._receipt:
                 return
             if update.end and update.end.is_withdrawn:
@@ -228,11 +235,11 @@ class Reader:
             self._request_remainder(update, now)
 
     def _receive_challenge(self, update: ReaderUpdate) -> None:
-        """A buffered response is charged only at its end, so its client is not verified before."""
+        """A buffered response has few bytes for probes, so its client is verified only if the leader requires it."""
         if update.challenge is None or update.challenge == self._challenge or update.end:
             return
         self._challenge = update.challenge
-        if self.is_buffered and not update.is_answer_complete:
+        if self.is_buffered and not update.requires_proof:
             self._answer_challenge(update.challenge)
         else:
             self.sink.verify_client(partial(self._answer_challenge, update.challenge))
@@ -266,6 +273,8 @@ class Reader:
 
     def fail(self, error: RequestError, *, has_successor: bool = False) -> None:
         if not self.is_closed:
+            if self.lease is not None and self.lease.source_id is None:
+                self._abandon_lease(self.lease)
             self.close(has_successor=has_successor)
             self.sink.fail(error)
 
@@ -276,9 +285,7 @@ class Reader:
         """Fail. The stream is not billed, and keeps its slot until the client returns. A remote lease lapses."""
         if self.lease is not None and not self.lease.is_local:
             self.report_silence()
-            self._context.leases.remove_lease(self.lease)
-            self._leave_local_source(self.lease)
-            self.lease = None
+            self._abandon_lease(self.lease)
         if self._receipt:
             self.fail(self._context.build_unavailable_error(self._receipt, message), has_successor=True)
         else:

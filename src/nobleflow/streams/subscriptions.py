@@ -56,7 +56,7 @@ class _Subscription:
     token_count: int
     """The stream's, at the last individual renewal."""
     challenge: float
-    """The time of its creation or of the complete answer, which no delayed request can contain."""
+    """The time of its creation or of the last demand for a proof, which no delayed request can contain."""
     is_call_attempt: bool
     is_buffered: bool
     is_verified: bool = False
@@ -81,11 +81,13 @@ class _Subscription:
 class Subscriptions:
     __slots__ = (
         "_context",
+        "_is_acknowledged",
         "_is_answer_complete",
         "_live_readers",
         "_outbox",
         "_state",
         "_subscriptions",
+        "_verifies_buffered_readers",
         "has_leases",
         "lost_at",
         "vocabulary",
@@ -100,6 +102,9 @@ class Subscriptions:
         """As the token store has them."""
         self.has_leases = self._is_answer_complete = False
         """Whether a reader is in another process."""
+        self._is_acknowledged = not state.awaits_acknowledgement
+        """Otherwise a streaming reader gets neither the receipt nor tokens."""
+        self._verifies_buffered_readers = self._is_acknowledged or state.is_closed_by_caller
         self.lost_at = context.clock.monotonic() if state.info else None
         """When the last reader was last heard, unless it left by itself. Those of an inherited stream were cut off."""
         self.vocabulary: Vocabulary | None = None
@@ -148,9 +153,28 @@ class Subscriptions:
     def announce_complete_answer(self, now: float) -> None:
         """A buffered response has carried no data so far, so its client must now be verified."""
         if not self._is_answer_complete:
-            self._is_answer_complete = True
-            self.replace_challenges(now)
-            self.publish_update()
+            self._is_answer_complete = self._verifies_buffered_readers = True
+            self._challenge_buffered_readers(now)
+
+    def set_caller_state(self, now: float, *, is_acknowledged: bool, has_closed: bool) -> None:
+        """A buffered reader needs no proof from its client only while it can cause no charge and revoke no close."""
+        if is_acknowledged != self._is_acknowledged:
+            self._is_acknowledged = is_acknowledged
+            self._update_readers()
+        was_verifying = self._verifies_buffered_readers
+        self._verifies_buffered_readers = is_acknowledged or has_closed or self._is_answer_complete
+        if self._verifies_buffered_readers and not was_verifying:
+            self._challenge_buffered_readers(now)
+
+    def _challenge_buffered_readers(self, now: float) -> None:
+        for reader_id, subscription in self._subscriptions.items():
+            if subscription.is_buffered:
+                subscription.replace_challenge(nextafter(max(now, subscription.challenge), inf))
+                self._send_update(reader_id, subscription)
+
+    def _requires_proof(self, *, is_buffered: bool) -> bool:
+        is_required = self._verifies_buffered_readers if is_buffered else not self._is_acknowledged
+        return is_required and self._state.info is not None
 
     def replace_challenges(self, now: float) -> None:
         for subscription in self._subscriptions.values():
@@ -205,7 +229,8 @@ class Subscriptions:
         previous = self._subscriptions.get(reader_id)
         challenge = previous.challenge if previous else now
         is_verified = request.answered_challenge == challenge
-        update.challenge, update.is_answer_complete = None if is_verified else challenge, self._is_answer_complete
+        update.challenge = None if is_verified else challenge
+        update.requires_proof = self._requires_proof(is_buffered=request.is_buffered)
         self._outbox.send(process_id, update)
         if previous:
             previous.revoke_grant()
@@ -235,10 +260,11 @@ class Subscriptions:
             subscription.revoke_grant()
             self._update_readers()
 
-    def refuse_readers(self, error: RequestError) -> None:
+    def refuse_buffered_readers(self, error: RequestError) -> None:
         for reader_id, subscription in list(self._subscriptions.items()):
-            self._outbox.send(subscription.process_id, Refusal(reader_id, error.code, error.message))
-            self.remove_reader(reader_id)
+            if subscription.is_buffered:
+                self._outbox.send(subscription.process_id, Refusal(reader_id, error.code, error.message))
+                self.remove_reader(reader_id)
 
     def remove_call_attempts(self) -> None:
         for reader_id in [key for key, entry in self._subscriptions.items() if entry.is_call_attempt]:
@@ -253,12 +279,19 @@ class Subscriptions:
                 subscription.revoke_grant()
 
     def publish_update(self) -> None:
-        state = self._state
         for reader_id, subscription in self._subscriptions.items():
-            subscription.revoke_grant()
+            self._send_update(reader_id, subscription)
+
+    def _send_update(self, reader_id: int, subscription: _Subscription) -> None:
+        state = self._state
+        subscription.revoke_grant()
+        if self._is_acknowledged or subscription.is_buffered or state.end:
             update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
-            update.challenge, update.is_answer_complete = subscription.get_open_challenge(), self._is_answer_complete
-            self._outbox.send(subscription.process_id, update)
+        else:
+            update = ReaderUpdate(reader_id, None, None, 0, None)
+        update.challenge = subscription.get_open_challenge()
+        update.requires_proof = self._requires_proof(is_buffered=subscription.is_buffered)
+        self._outbox.send(subscription.process_id, update)
 
     def flush_first_tokens(self) -> bool:
         """Tokens that end a stall must not wait in the frame pacer. Return False until they have committed."""
@@ -278,7 +311,11 @@ class Subscriptions:
             self._context.token_store.unsubscribe_readers(self._state.token_log.row)
 
     def _list_live_readers(self) -> list[tuple[ProcessId, int]]:
-        return [(entry.process_id, reader_id) for reader_id, entry in self._subscriptions.items() if entry.is_live]
+        return [
+            (entry.process_id, reader_id)
+            for reader_id, entry in self._subscriptions.items()
+            if entry.is_live and (self._is_acknowledged or entry.is_buffered)
+        ]
 
     def _update_readers(self) -> None:
         self.has_leases = any(entry.renewed_at < inf for entry in self._subscriptions.values())

@@ -317,3 +317,20 @@ async def test_slow_reader_that_is_sent_away_does_not_delay_the_exit(api: Api) -
         await wait_until(lambda: stream.readers[0].is_paused)
         stream.fail_readers()
         await wait_until(lambda: not api.server.has_unfinished_response())
+
+
+async def test_verification_without_a_probe_byte_waits_for_a_tcp_keepalive(api: Api) -> None:
+    with await connect_socket(api, build_request("/v1/chat/completions")) as client_socket:
+        stream = await wait_for_reader(api)
+        sink, is_verified = stream.readers[0].sink, asyncio.Event()
+        for _ in range(len(b"HTTP/1.") + 1):
+            sink.verify_client(is_verified.set)
+            await wait_until(is_verified.is_set)
+            is_verified.clear()
+        assert client_socket.recv(100) == b"HTTP/1."
+
+        drop_incoming_packets(client_socket)
+        sink.verify_client(is_verified.set)
+        await wait_until(lambda: not stream.readers)
+
+    assert not is_verified.is_set()

@@ -35,6 +35,13 @@ def configure_listener(listener: socket.socket) -> None:
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
 
 
+def measure_silence_seconds(client_socket: socket.socket) -> float:
+    """Return the age of the client's last acknowledgement, which may be of a keepalive probe."""
+    tcp_info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    silence_milliseconds: int = _TCP_INFO.unpack(tcp_info)[-1]
+    return silence_milliseconds / 1000
+
+
 def compute_recheck_delay(client_socket: socket.socket) -> float | None:
     """Return the seconds before which the connection cannot count as half-open, or None if it does now.
 

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from nobleflow.api.http.connection import ClientConnection
+from nobleflow.api.http.liveness import measure_silence_seconds
 
 _MIN_POLL_SECONDS = 0.001
 _MAX_POLL_SECONDS = 0.25
@@ -13,13 +14,16 @@ _POLL_BACKOFF_FACTOR = 1.5
 class ClientVerification:
     """The kernel signals no acknowledgement, so it is polled."""
 
-    __slots__ = ("_callback", "_connection", "_required_bytes", "_timer")
+    __slots__ = ("_callback", "_connection", "_keepalive_required_after", "_required_bytes", "_timer")
 
     def __init__(self, connection: ClientConnection, callback: Callable[[], None]) -> None:
         self._connection, self._callback = connection, callback
         self._timer: asyncio.TimerHandle | None = None
         written_bytes = connection.transport.count_written_bytes()
-        self._required_bytes = written_bytes + 1 if connection.write_probe() else written_bytes
+        has_probe = connection.write_probe()
+        self._required_bytes = written_bytes + 1 if has_probe else written_bytes
+        self._keepalive_required_after = None if has_probe else connection.loop.time()
+        """Set if the status line has no byte left, so that only TCP's next keepalive probe can give the proof."""
         self._schedule_poll(_MIN_POLL_SECONDS)
 
     def cancel(self) -> None:
@@ -36,6 +40,9 @@ class ClientVerification:
             return
         # A TCP proxy still acknowledges data after it has passed on its client's close.
         is_acknowledged = connection.transport.count_acknowledged_bytes() >= self._required_bytes
+        if is_acknowledged and self._keepalive_required_after is not None:
+            elapsed_seconds = connection.loop.time() - self._keepalive_required_after
+            is_acknowledged = measure_silence_seconds(connection.transport.socket) < elapsed_seconds
         if is_acknowledged and not connection.compute_reset_wait_seconds():
             self._callback()
         else:

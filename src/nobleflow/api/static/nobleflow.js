@@ -116,6 +116,7 @@ export class NobleflowClient {
 /**
  * An asynchronous iterable of `{offset, token_ids, texts, text}`. It ends only at the done marker; every other outcome
  * throws. Leaving the loop or aborting `signal` disconnects, which pauses billing but does not cancel the stream.
+ * An abort with neither a receipt nor the caller's own idempotency key does cancel it, because nothing could resume it.
  */
 class Stream {
   resumeToken = null;
@@ -129,6 +130,8 @@ class Stream {
   #idempotencyKey;
   // Null for the caller's own key, which an earlier call may have sent.
   #attemptCount;
+  // A request with a generated key has been sent, and its close has not been reported.
+  #mayBeAccepted = false;
   #onAccept;
   #receivedCount;
   // What `readText` had read before it threw.
@@ -165,9 +168,23 @@ class Stream {
       try {
         yield* this.#readConnection();
       } catch (error) {
+        if (this.#failover.signal?.aborted && this.receipt === null && this.#mayBeAccepted) this.#reportClose();
         await handleFailure(this.#failover, error);
         this.#failureCount += 1;
       }
+    }
+  }
+
+  /** Tries each router once, in the background. */
+  async #reportClose() {
+    this.#mayBeAccepted = false;
+    const { pool } = this.#failover;
+    const options = { method: "POST", headers: { "Idempotency-Key": this.#idempotencyKey, "Nobleflow-Attempt": "0" } };
+    for (const routerUrl of new Set([this.routerUrl, ...pool.urls])) {
+      const attempt = new Attempt({ pool }, routerUrl, "/v1/streams/close", options, pool.idleTimeoutMs);
+      const { status } = await attempt.sendRequest().catch((error) => error);
+      attempt.abort();
+      if (status < 500) return;
     }
   }
 
@@ -211,6 +228,7 @@ class Stream {
       // The key makes every attempt name the same stream, even one whose answer was lost.
       const headers = { "Content-Type": "application/json", "Idempotency-Key": this.#idempotencyKey };
       if (this.#attemptCount !== null) headers["Nobleflow-Attempt"] = this.#attemptCount++;
+      this.#mayBeAccepted ||= this.#attemptCount !== null && !failover.signal?.aborted;
       const options = { method: "POST", headers, body: this.#body };
       return new EventAttempt(failover, routerUrl, "/v1/streams", options, failover.responseTimeoutMs);
     }
