@@ -12,5 +12,5 @@ holds only for a non-streaming one.
 
 **Test.** `test_streaming_retry_continues_its_half_open_attempt_beside_an_identical_call`.
 
-**Cost.** Overlapping identical streaming calls can share an answer again, which is part of
-[open-11](open-11-identical-calls-share-an-answer.md).
+**Cost.** Overlapping identical streaming calls shared an answer again, until the fix of
+[regressions-4](regressions-4-refused-streaming-calls-share-answers.md).

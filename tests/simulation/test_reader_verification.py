@@ -254,3 +254,18 @@ def test_billing_pauses_when_a_draining_router_ends_the_response():
     cluster.advance_time(4)
 
     assert count_journaled_tokens(cluster, client) <= len(client.token_ids) + 0.1 * TOKENS_PER_SECOND
+
+
+def test_new_leader_charges_no_backlog_to_a_revoked_key():
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(router=cluster.routers[0], is_background=True, answer_length=600, max_tokens=600)
+    cluster.advance_time(2)
+    client.disconnect()
+    token_count = count_journaled_tokens(cluster, client)
+    cluster.routers[0].kill()
+    for router in cluster.routers[1:]:
+        router.processes[0].core.cancel_streams(lambda _: True)
+
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), timeout_seconds=60)
+
+    assert 0 < cluster.ledger.get_record(client.receipt).charged <= token_count + 0.1 * TOKENS_PER_SECOND

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
+from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_deletions_in_the_ledger import query_stream
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
 
@@ -198,3 +199,23 @@ def test_streaming_retry_continues_its_half_open_attempt_beside_an_identical_cal
     cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
 
     assert get_wallet_amounts(cluster) == (120, 0)
+
+
+@pytest.mark.parametrize("retry_count", [1, 6])
+def test_streaming_retries_of_refused_calls_do_not_join_an_identical_call_that_is_being_read(retry_count):
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(slot_count=1)
+    cluster.advance_time(2)
+    other_call = cluster.open_stream(api="chat", is_sdk=True, answer_length=200)
+    cluster.run_until(lambda: other_call.token_times)
+    process = cluster.routers[1].processes[0]
+
+    for attempt_index in range(2):
+        responses = []
+        for _ in range(retry_count):
+            request = other_call.request.encode_creation(attempt_index)
+            responses.append(RESPONSE_CLASSES["chat"](process, request, handle_update=lambda _: None))
+            cluster.advance_time(0.075)
+        cluster.advance_time(3)
+
+        assert [response.error and response.error.code for response in responses] == ["overloaded"] * retry_count

@@ -386,6 +386,7 @@ async def query_stream(
     includes_prompt: bool = False,
     deletes: bool = False,
     reports_close: CloseReporter | None = None,
+    verifies_readers: bool = False,
 ) -> tuple[StreamSummary, int]:
     """Return the stream's summary and the id of the process that answered, or raise RequestError."""
     answer: asyncio.Future[tuple[StreamSummary | RequestError, int]] = asyncio.get_running_loop().create_future()
@@ -403,6 +404,7 @@ async def query_stream(
         deletes=deletes,
         reports_close=reports_close,
         has_resume_token="resume_token" in request.head.query,
+        verifies_readers=verifies_readers,
     )
     result, process_id = await answer
     if isinstance(result, RequestError):

@@ -139,7 +139,9 @@ class StreamSummary(Struct, array_like=True, gc=False):
     is_payment_withheld: bool = False
     """The ledger charged the stream but paid nobody, because the payee's credential was revoked."""
     has_reader: bool = False
-    """Only in a leader's answer to a query: a client waits for the whole answer, and has paid nothing so far."""
+    """Only in a leader's answer to a query: a verified client reads the open stream."""
+    has_unverified_reader: bool = False
+    """Likewise: the stream has readers, but none is verified."""
 
     def get_payment(self) -> tuple[str | None, int]:
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""

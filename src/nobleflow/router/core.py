@@ -341,7 +341,8 @@ class RouterCore:
         return self._drain is not None and self._drain.resign()
 
     def cancel_streams(self, is_revoked: Callable[[NewStream], bool]) -> None:
-        """Cancel the accepted streams that this process leads and whose request `is_revoked`."""
+        """Cancel the accepted streams whose request `is_revoked`: those that this process leads, or takes over."""
+        self._leader_context.is_stream_revoked = is_revoked
         for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
             stream.cancel_stream(self._clock.monotonic())
 

@@ -10,7 +10,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import LedgerPort
-from nobleflow.protocol.streams import Assignment
+from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.streams.config import StreamConfig
 from nobleflow.streams.metrics import StreamMetrics
@@ -63,4 +63,5 @@ class LeaderContext:
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""
+    is_stream_revoked: Callable[[NewStream], bool] = lambda _: False
     is_payee_revoked: Callable[[Assignment, bool], bool] = lambda *_: False

@@ -122,6 +122,8 @@ class StreamLeader:
             self.end_stream("journal_lost", now)
         elif reason := self._writer.find_finish_reason():  # A leader can fail between the last tokens and their END.
             self.end_stream(reason, now)
+        elif self._context.is_stream_revoked(self.request):  # Its worker's backlog must not be charged first.
+            self.cancel_stream(now)
         else:
             self._review_consumers(now)
 
@@ -371,6 +373,8 @@ class StreamLeader:
             return
         if query.cancels:
             self.cancel_stream(now)
+        elif query.verifies_readers and not self._caller.awaits_whole_answer:
+            self.verify_readers(now)
         elif query.reports_close and query.request_id not in self._waiting_queries:
             self._caller.handle_cancelling_close(now)
             if query.reports_close == "call" and not self.request.is_background:
@@ -383,8 +387,9 @@ class StreamLeader:
         else:
             self._waiting_queries.pop(query.request_id, None)
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
-            is_unpaid = self.state.end is None and self._caller.awaits_whole_answer
-            summary = replace(summary, has_reader=is_unpaid and self._subscriptions.has_verified_reader)
+            if self.state.end is None and not self._subscriptions.is_empty:
+                is_verified = self._subscriptions.has_verified_reader
+                summary = replace(summary, has_reader=is_verified, has_unverified_reader=not is_verified)
             self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
 
     def _answer_waiting_queries(self, now: float) -> None:

@@ -8,6 +8,7 @@ Our transports generate a key for each call, and number its attempts in ATTEMPT_
 key, so such a request is treated like one without a key.
 """
 
+import asyncio
 import hashlib
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -33,6 +34,8 @@ from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamS
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
 _SDK_TIMEOUT_SECONDS = 600.0
+_VERIFICATION_INTERVAL_SECONDS = 0.15
+_VERIFICATION_QUERY_COUNT = 5
 _CLOCK_ERROR_SECONDS = 0.5
 """Between two routers' estimates of the ledger's clock, each of which lags by its latency."""
 
@@ -121,12 +124,21 @@ class CallAttempt:
         )
         return _get_arrival_time(info) < outcomes.first_attempt_at < self._received_at and not has_overlapped
 
-    def _is_read_by_other_call(self, summary: StreamSummary) -> bool:
-        """An SDK closes an attempt before it retries. Unless calls overlap, the reader may be a half-open attempt."""
-        outcomes, arrival_time = self._previous_outcomes, _get_arrival_time(summary.info)
+    def _may_overlap_other_call(self, info: StreamInfo) -> bool:
+        outcomes, arrival_time = self._previous_outcomes, _get_arrival_time(info)
         is_sequential = outcomes.previous_call_at < outcomes.completed_at <= arrival_time + _CLOCK_ERROR_SECONDS
         is_recent = outcomes.previous_call_at > max(0.0, self._received_at - _SDK_TIMEOUT_SECONDS)
-        return summary.has_reader and is_recent and not is_sequential
+        return is_recent and not is_sequential
+
+    async def _fetch_summary(self, receipt: str, *, verifies_readers: bool) -> StreamSummary:
+        query = partial(query_stream, self._request, receipt, self._wallet_id)
+        summary, _ = await query(verifies_readers=verifies_readers)
+        for _ in range(_VERIFICATION_QUERY_COUNT):
+            if not (verifies_readers and summary.has_unverified_reader):
+                break
+            await asyncio.sleep(_VERIFICATION_INTERVAL_SECONDS)
+            summary, _ = await query()
+        return summary
 
     async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
         """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""
@@ -134,10 +146,12 @@ class CallAttempt:
         sink = AcceptanceSink(request)
         try:
             await sink.run_reader(open_reader)
-            summary, _ = await query_stream(request, sink.info.receipt, self._wallet_id)
+            # An SDK closes an attempt before it retries, so a reader that is verified now belongs to another call.
+            may_overlap = self._may_overlap_other_call(sink.info)
+            summary = await self._fetch_summary(sink.info.receipt, verifies_readers=may_overlap)
             if summary.end and self._is_of_earlier_call(sink.info):
                 return None
-            if not (_is_cut_short(summary.end) if summary.end else self._is_read_by_other_call(summary)):
+            if not (_is_cut_short(summary.end) if summary.end else may_overlap and summary.has_reader):
                 return sink.info.receipt
             # A generated key belongs to one call. A derived key may name an identical request that was cancelled.
             if summary.end and summary.end.is_requested and self._retry_count is None:
