@@ -269,3 +269,29 @@ def test_new_leader_charges_no_backlog_to_a_revoked_key():
     cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), timeout_seconds=60)
 
     assert 0 < cluster.ledger.get_record(client.receipt).charged <= token_count + 0.1 * TOKENS_PER_SECOND
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_paused_leader_bills_a_background_stream_only_after_it_has_read_the_revocations(is_revoked):
+    cluster = SimulatedCluster().start(1)
+    client = cluster.open_stream(router=cluster.routers[0], is_background=True, answer_length=600, max_tokens=600)
+    cluster.advance_time(2)
+    client.disconnect()
+    cluster.advance_time(0.5)
+    token_count = count_journaled_tokens(cluster, client)
+    for router in cluster.routers:
+        router.pause()
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.advance_time(2)
+    for router in cluster.routers:
+        router.resume()
+        cluster.checker.resumed_at[router.router_id] = cluster.events.now
+    cluster.advance_time(1)
+
+    for process in cluster.list_processes():
+        process.core.cancel_streams(lambda _: is_revoked)
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), timeout_seconds=60)
+
+    charged = cluster.ledger.get_record(client.receipt).charged
+    assert charged == pytest.approx(token_count, abs=0.1 * TOKENS_PER_SECOND) if is_revoked else charged == 600

@@ -1,6 +1,7 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
 from collections.abc import Callable, Mapping, Sequence
+from math import inf
 from random import Random
 from typing import Any, Protocol, cast, get_args
 
@@ -17,6 +18,7 @@ from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
+from nobleflow.journal.fences import CONFIRMATION_LIFETIME_SECONDS, LEDGER_TIMEOUT_SECONDS
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
@@ -215,6 +217,7 @@ class RouterCore:
         self._stream_check_count = 0
         self._read_at = self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
         self._ran_at = self._read_at
+        self._resumed_at = -inf
 
     # Events from the host.
 
@@ -503,7 +506,13 @@ class RouterCore:
 
     def _detect_pause(self, now: float) -> None:
         """Clients may have left while this process did not run, and their workers' backlog may be read first."""
-        if now - self._ran_at > _PAUSE_SECONDS:
+        if has_paused := now - self._ran_at > _PAUSE_SECONDS:
+            self._resumed_at = now
+        self._leader_context.awaits_revocations = (
+            now < self._resumed_at + LEDGER_TIMEOUT_SECONDS
+            and self.journal.fences.confirmed_at < self._resumed_at - CONFIRMATION_LIFETIME_SECONDS
+        )
+        if has_paused:
             for stream in list(self._streams.values()):
                 stream.verify_readers(now)
         self._ran_at = self._clock.monotonic()

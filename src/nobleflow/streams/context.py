@@ -64,4 +64,6 @@ class LeaderContext:
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""
     is_stream_revoked: Callable[[NewStream], bool] = lambda _: False
+    awaits_revocations: bool = False
+    """This process was paused, and may have missed one."""
     is_payee_revoked: Callable[[Assignment, bool], bool] = lambda *_: False

@@ -430,6 +430,7 @@ class StreamLeader:
         self._share_caller_state(now)
         has_reader, is_verified = not self._subscriptions.is_empty, self._subscriptions.has_verified_reader
         has_payer = caller.pays_without_reader if self.request.is_background else is_verified
+        has_payer &= is_verified or not self._context.awaits_revocations
         # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
         is_billable = has_payer or not self.state.assignments
         if caller.update_presence(now, has_reader=has_reader, has_verified_reader=is_verified, is_billable=is_billable):
