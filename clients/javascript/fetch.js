@@ -8,6 +8,8 @@ const WHOLE_ANSWER_HEDGE_MS = 10000;
 const FAILED_CALL_RETENTION_MS = 10000;
 const REPORT_BACKOFF_MS = 1000;
 const EXIT_TIMEOUT_MS = 1000;
+// An unanswered report then also goes to the next router, so that several fit in EXIT_TIMEOUT_MS.
+const REPORT_HEDGE_MS = 250;
 const ROUTE_PATTERN = /\/(chat\/completions|responses|models)(\/.*)?$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
@@ -255,12 +257,27 @@ class Call {
   async #sendReport(path, headers, timeoutMs, delayMs = REPORT_BACKOFF_MS) {
     const deadline = performance.now() + timeoutMs;
     const { urls, idleTimeoutMs, fetch } = this.#pool;
-    for (const routerUrl of new Set([this.#failover.routerUrl, ...urls])) {
-      const init = { ...this.#init, method: "POST", headers, body: null, signal: this.#exitSignal ?? AbortSignal.timeout(idleTimeoutMs) };
+    const completion = new AbortController();
+    const sendToRouter = async (routerUrl) => {
+      const controller = new AbortController();
+      const signals = [completion.signal, this.#exitSignal ?? AbortSignal.timeout(idleTimeoutMs)];
+      if (signals.some((signal) => signal.aborted)) return;
+      for (const signal of signals) signal.addEventListener("abort", () => controller.abort(), { signal: controller.signal });
+      const init = { ...this.#init, method: "POST", headers, body: null, signal: controller.signal };
       const response = await fetch(`${routerUrl}${path}`, init).catch(() => null);
       await response?.arrayBuffer().catch(() => null);
-      if (response?.status < 500) return;
+      controller.abort(); // Removes the listeners.
+      if (response?.status < 500) completion.abort();
+    };
+    const attempts = [];
+    for (const routerUrl of new Set([this.#failover.routerUrl, ...urls])) {
+      let timer;
+      attempts.push(sendToRouter(routerUrl));
+      await Promise.race([attempts.at(-1), new Promise((resolve) => (timer = setTimeout(resolve, REPORT_HEDGE_MS)))]);
+      clearTimeout(timer);
     }
+    await Promise.all(attempts);
+    if (completion.signal.aborted) return;
     const remainingMs = deadline - performance.now() - delayMs;
     if (remainingMs > 0) setTimeout(() => this.#sendReport(path, headers, remainingMs, delayMs + REPORT_BACKOFF_MS), delayMs).unref?.();
   }

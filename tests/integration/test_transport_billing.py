@@ -1,6 +1,7 @@
 """A call that times out or is closed costs the same with our SDK transports as without them."""
 
 import asyncio
+import subprocess
 import sys
 from contextlib import asynccontextmanager, suppress
 from urllib.parse import urlsplit
@@ -54,8 +55,8 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
 
 
 @asynccontextmanager
-async def start_discarding_proxy(cluster):
-    """Yield the URL of a proxy that discards the responses of chat completions and of new native streams."""
+async def start_discarding_proxy(cluster, *, discards_reports=False):
+    """Yield the URL of a proxy that discards the responses of new streams, and optionally all other requests."""
     router_url = urlsplit(cluster.router_urls[0])
 
     async def copy_bytes(reader, writer, is_discarded=False):
@@ -69,7 +70,8 @@ async def start_discarding_proxy(cluster):
         router_writer.write(request_line := await client_reader.readline())
         is_call = b"/chat/completions" in request_line or request_line.startswith(b"POST /v1/streams ")
         await asyncio.gather(
-            copy_bytes(client_reader, router_writer), copy_bytes(router_reader, client_writer, is_call)
+            copy_bytes(client_reader, router_writer, discards_reports and not is_call),
+            copy_bytes(router_reader, client_writer, is_call),
         )
 
     async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as proxy:
@@ -196,3 +198,28 @@ async def test_native_stream_without_a_receipt_is_cancelled_unless_it_has_the_ca
         await probe.wait_for_settlement(receipts[mode])
     page = await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))
     assert [item.receipt for item in page.receipts if item.state != "settled"] == [receipts["own_key"]]
+
+
+async def test_report_at_exit_reaches_another_router_if_the_first_is_silent(start_probe: ProbeFactory, language: str):
+    probe = await start_probe(balance=100_000, worker_count=2)
+    cluster, wallet = probe.cluster, probe.wallet
+    failing_server = await asyncio.start_server(
+        lambda _, writer: writer.write(b"not HTTP\r\n") or writer.close(), "127.0.0.1", 0
+    )
+    urls = f'[url, "{cluster.router_urls[1]}"]'
+    program = PYTHON_PROGRAM.replace("[url]", f"{urls}, hedge_after_seconds=30, idle_timeout_seconds=600")
+    command, modes = [sys.executable, "-c", program], ["blocking", "async", "interrupt"]
+    if language == "javascript":  # It reports an abort at exit only after a failed attempt.
+        urls = f'["http://127.0.0.1:{failing_server.sockets[0].getsockname()[1]}", ...{urls}]'
+        program = JAVASCRIPT_PROGRAM.replace("[url]", f"{urls}, hedgeAfterMs: 30000, idleTimeoutMs: 600000")
+        command, modes = ["node", "--input-type=module", "--eval", program], ["abort"]
+
+    async with failing_server, start_discarding_proxy(cluster, discards_reports=True) as proxy_url:
+        for mode in modes:
+            arguments = proxy_url, wallet.api_key, cluster.model, mode
+            await asyncio.to_thread(subprocess.check_call, [*command, *arguments], cwd=SCRIPT_DIRECTORY, timeout=60)
+
+        reservations = (await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))).receipts
+        assert len(reservations) == len(modes)
+        for reservation in reservations:
+            await probe.wait_for_settlement(reservation.receipt)

@@ -36,6 +36,8 @@ WHOLE_ANSWER_HEDGE_SECONDS = 10.0
 _RETRY_WINDOW_SECONDS = 10.0
 """The SDK waits at most 8 s before it repeats a call that got no response."""
 _CLOSE_TIMEOUT_SECONDS = 1.0
+_REPORT_HEDGE_SECONDS = 0.25
+"""An unanswered report then also goes to the next router, so that several fit in `_CLOSE_TIMEOUT_SECONDS`."""
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 
 _ReadResult = httpx2.Response | list[bytes] | None
@@ -259,11 +261,28 @@ async def _send_report(client: httpx2.AsyncClient, call: OpenAiCall, requests: l
 
 async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2.Request]) -> bool:
     """Return whether a router has answered or `client` is closed."""
-    for request in requests:
-        with contextlib.suppress(httpx2.TransportError):
-            if client.is_closed or (await _send_request(client, request, is_streaming=False)).status_code < 500:
+
+    async def send_to_router(request: httpx2.Request) -> bool:
+        try:
+            return client.is_closed or (await _send_request(client, request, is_streaming=False)).status_code < 500
+        except httpx2.TransportError:
+            return False
+
+    unsent_requests = deque(requests)
+    pending: set[asyncio.Task[bool]] = set()
+    try:
+        while unsent_requests or pending:
+            if unsent_requests:
+                pending.add(asyncio.create_task(send_to_router(unsent_requests.popleft())))
+            timeout_seconds = _REPORT_HEDGE_SECONDS if unsent_requests else None
+            done, pending = await asyncio.wait(pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+            if any(task.result() for task in done):
                 return True
-    return False
+        return False
+    finally:
+        for task in pending:
+            task.cancel()
+        await asyncio.gather(*pending, return_exceptions=True)
 
 
 class _Attempt:

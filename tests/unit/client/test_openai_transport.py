@@ -100,7 +100,8 @@ async def test_closing_a_stream_cancels_it_unless_the_caller_can_resume(
             async with await sdk.responses.create(model=MODEL.name, input="Hello", stream=True, **options) as events:
                 await anext(events)
     assert [stream.end and stream.end.reason for stream in stream_service.streams] == ["cancelled"] * 3 + [None] * 2
-    assert stream_service.closed_receipts == [stream.info.receipt for stream in stream_service.streams[:3]]
+    # A report that takes over 0.25 s also goes to the second router.
+    assert set(stream_service.closed_receipts) == {stream.info.receipt for stream in stream_service.streams[:3]}
 
 
 async def test_final_errors_reach_the_caller(stream_service: FakeStreamService, routers: list[Api]) -> None:
