@@ -13,7 +13,6 @@ from tests.simulation.test_journal_identities import Scenario
 from tests.simulation.test_ledger_fences import (
     can_end_again,
     expire_stream_without_one_member,
-    force_close_without_two_members,
     get_phase,
     restore_former_members,
 )
@@ -94,17 +93,29 @@ def test_known_8_stream_continues_on_two_routers_that_never_crashed():
     assert_resumption(cluster, client, follower)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: only the ledger knows of the `force-close`")
-def test_open_9_force_closed_segment_gets_no_second_ending_without_the_ledger():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: a quorum that never stopped needs no ledger")
+def test_open_9_force_close_during_a_partition_gives_no_second_ending_without_the_ledger():
     with check_setup():
-        cluster, client, _, returned_routers = force_close_without_two_members("pause", 0, is_ledger_available=False)
-        has_second_ending = can_end_again(cluster, client, returned_routers)
+        cluster, client, (*majority, isolated) = start_stream(3)
+        client.disconnect()
+        cluster.ledger.outage_started_at = cluster.events.now
+        cluster.isolate_router(isolated)
+        cluster.advance_time(4)
+        isolated.processes[0].core.force_close_segment(parse_receipt(client.receipt).segment_id)
+        cluster.advance_time(1)
+        outcomes = []
+        service = isolated.processes[0].core.stream_service
+        service.query_stream(client.receipt, None, lambda outcome, _: outcomes.append(outcome))
+        cluster.run_until(lambda: outcomes)
+        assert outcomes[0].end.reason == "journal_lost"
+        has_second_ending = can_end_again(cluster, client, majority)
 
     assert not has_second_ending
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: only the ledger knows of the settlement")
 def test_operations_2_expired_stream_does_not_run_again_without_the_ledger():
+    """The returning router's files are no longer of format 2, as after a start under 0.3.0."""
     with check_setup():
         cluster, client = expire_stream_without_one_member()
         cluster.ledger.outage_started_at = cluster.events.now

@@ -3,13 +3,14 @@
 import pytest
 
 from nobleflow.journal.catalog import Catalog, encode_catalog
+from nobleflow.journal.records import FILE_HEADER_BYTES, encode_file_header
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import ReleaseReceipt
 from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.test_graceful_exits import assert_resumption
-from tests.simulation.test_router_loss_scenarios import start_stream
+from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
+from tests.simulation.test_router_loss_scenarios import assert_progress, get_generation, start_stream
 
 
 def get_phase(router, client):
@@ -29,6 +30,17 @@ def can_end_again(cluster, client, routers):
         cluster.advance_time(1)
     assert outcomes
     return any((end := getattr(outcome, "end", None)) and end.reason == "cancelled" for outcome in outcomes)
+
+
+def assert_wait_for_ledger(cluster, client, router):
+    """The stream stalls for longer than the timeout of a handoff, and continues when the ledger's outage ends."""
+    client.connect(router)
+    cluster.advance_time(5)
+    token_count = len(client.token_ids)
+    cluster.advance_time(15)
+    assert (len(client.token_ids), client.end) == (token_count, None)
+    cluster.ledger.outage_started_at = None
+    assert_progress(cluster, client)
 
 
 def force_close_without_two_members(fault, survivor_index, *, is_ledger_available=True):
@@ -131,7 +143,7 @@ def test_open_stream_continues_after_a_restart_of_all_members(ledger_fault):
 
 
 @pytest.mark.parametrize("lost_index", [0, 1], ids=["leader lost", "follower lost"])
-def test_two_paused_members_continue_without_the_ledger_and_the_third(lost_index):
+def test_two_paused_members_without_the_third_continue_when_the_ledger_returns(lost_index):
     cluster, client, members = start_stream(3)
     client.disconnect()
     cluster.lose_router(members.pop(lost_index))
@@ -142,4 +154,158 @@ def test_two_paused_members_continue_without_the_ledger_and_the_third(lost_index
     for router in members:
         router.resume()
 
+    assert_wait_for_ledger(cluster, client, members[0])
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+def test_three_members_continue_without_the_ledger_after_a_time_without_a_quorum(fault):
+    cluster, client, (leader, *followers) = start_stream(3)
+    cluster.add_worker(router=leader, decode_tokens_per_second=10)
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    for router in followers:
+        router.pause() if fault == "pause" else router.kill()
+    cluster.advance_time(10)
+    for router in followers:
+        router.resume() if fault == "pause" else router.start()
+
+    assert_resumption(cluster, client, leader)
+
+
+@pytest.mark.parametrize("survivor_index", [0, 1], ids=["leader survives", "follower survives"])
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_force_closed_segment_gets_no_second_ending_without_the_ledger(fault, survivor_index):
+    cluster, client, _, routers = force_close_without_two_members(fault, survivor_index, is_ledger_available=False)
+
+    assert not can_end_again(cluster, client, routers)
+
+    for router in routers:  # Each pause causes an election, and is too short to count as another absence.
+        router.pause()
+        cluster.advance_time(1)
+        router.resume()
+        assert not can_end_again(cluster, client, routers)
+    cluster.ledger.outage_started_at = None
+    assert not can_end_again(cluster, client, routers)
+
+
+def mark_logs_as_format_2(router):
+    for name, data in router.disks[0].files.items():
+        if name.endswith(".log"):
+            data[:FILE_HEADER_BYTES] = encode_file_header(version=2)
+
+
+def restart_all_routers(cluster):
+    for router in cluster.routers:
+        if router.is_running:
+            router.kill()
+    for router in cluster.routers:
+        router.start()
+
+
+def test_expired_stream_of_format_2_does_not_run_again_without_the_ledger():
+    cluster, client = expire_stream_without_one_member()
+    mark_logs_as_format_2(cluster.routers[-1])
+    cluster.ledger.outage_started_at = cluster.events.now
+    for _ in range(2):
+        restart_all_routers(cluster)
+        assert not can_end_again(cluster, client, cluster.routers)
+        cluster.advance_time(40)  # Snapshots of the present format replace the logs.
+
+    cluster.ledger.outage_started_at = None
+    assert not can_end_again(cluster, client, cluster.routers)
+
+
+def test_live_stream_of_format_2_needs_the_ledger_only_once():
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    for router in members:
+        router.kill()
+        mark_logs_as_format_2(router)
+    cluster.ledger.outage_started_at = cluster.events.now
+    restart_all_routers(cluster)
+    assert_wait_for_ledger(cluster, client, members[0])
+
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    restart_all_routers(cluster)
     assert_resumption(cluster, client, members[0])
+
+
+def test_segment_of_two_members_continues_after_a_restart_of_all_routers_without_the_ledger():
+    cluster, client, members = start_stream(3)
+    members[2].kill()
+    cluster.advance_time(35)
+    assert get_generation(cluster, client) == 1
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    restart_all_routers(cluster)
+
+    assert_resumption(cluster, client, members[0])
+
+
+@pytest.mark.parametrize("failed_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize("fault", ["crash", "partition"])
+def test_stream_continues_without_one_member_and_the_ledger(fault, failed_index):
+    cluster, client, members = start_stream(3)
+    failed = members.pop(failed_index)
+    cluster.add_worker(router=members[0], decode_tokens_per_second=10)
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.advance_time(5)
+    cluster.lose_router(failed, is_power_loss=True) if fault == "crash" else cluster.isolate_router(failed)
+
+    assert_resumption(cluster, client, members[0])
+    cluster.advance_time(35)
+    assert_progress(cluster, client)
+
+
+@pytest.mark.parametrize("is_graceful", [False, True], ids=["crash", "drain"])
+def test_stream_continues_through_a_rolling_restart_without_the_ledger(is_graceful):
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    for router in members * 2:
+        stop_gracefully(cluster, router) if is_graceful else router.kill()
+        router.start()
+        cluster.advance_time(4)
+    cluster.lose_router(members[0])
+
+    assert_resumption(cluster, client, members[1])
+
+
+def test_members_are_replaced_without_the_ledger():
+    cluster, client, members = start_stream(6)
+    cluster.ledger.outage_started_at = cluster.events.now
+    for router in members:
+        cluster.lose_router(router)
+        cluster.advance_time(15)
+        assert_progress(cluster, client)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_copy_of_a_force_closed_segment_does_not_delay_a_drain(is_restarted):
+    cluster, _, _, routers = force_close_without_two_members("pause", 0)
+    if is_restarted:
+        routers[0].kill()
+        routers[0].start()
+    cluster.advance_time(3)
+    start_time = cluster.events.now
+
+    for router in routers:
+        stop_gracefully(cluster, router)
+
+    assert cluster.events.now - start_time < 8
+
+
+@pytest.mark.parametrize("router_index", range(3))
+def test_obsolete_segment_does_not_prevent_a_graceful_exit(router_index):
+    cluster, client = expire_stream_without_one_member()
+    for router in cluster.routers:
+        router.start()
+    cluster.advance_time(10)
+
+    stop_gracefully(cluster, cluster.routers[router_index])
+
+    cluster.routers[router_index].start()
+    assert not can_end_again(cluster, client, cluster.routers)
+    assert cluster.is_ready()

@@ -94,6 +94,12 @@ class JournalPort(Protocol):
     def has_restarted(self, segment_id: SegmentId) -> bool:
         """Return whether this process became a member of the open segment in an earlier boot."""
 
+    def may_be_expired(self, segment_id: SegmentId) -> bool:
+        """Return whether the open segment's log is from format 1 or 2, and no leader has called `mark_log_verified`."""
+
+    def mark_log_verified(self, segment_id: SegmentId) -> None:
+        """The ledger has finished none of the open streams. The followers learn that with the next `Append`."""
+
     def mark_obsolete(self, segment_id: SegmentId) -> None:
         """The open segment has continued beyond this log. This boot then neither votes nor leads, except by force."""
 

@@ -45,6 +45,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
 
 HEARTBEATS_PER_ELECTION_TIMEOUT = 5
+_ABSENCE_REVIEW_INTERVAL_SECONDS = 0.25
 
 
 class Journal:
@@ -122,7 +123,7 @@ class Journal:
             self._inventory,
         )
         self._scrubber = Scrubber(context, store)
-        self._heartbeat_time = 0.0
+        self._heartbeat_time = self._absence_review_time = 0.0
         self._last_segment_id: SegmentId | None = None
 
     def open_segment(
@@ -185,7 +186,7 @@ class Journal:
             replica.peer_ids
             for replica in self._replicas.values()
             if not (replica.can_resign() or replica.is_resignation_confirmed or replica.is_forced())
-            and not (replica.log.configuration.has_vacancy() or replica.is_unrecoverable())
+            and not (replica.log.configuration.has_vacancy() or replica.is_unrecoverable() or replica.is_fenced())
             and (includes_recovering or replica.leader_id is not None or not replica.is_recovering())
         ]
 
@@ -231,6 +232,12 @@ class Journal:
 
     def has_restarted(self, segment_id: SegmentId) -> bool:
         return self._replicas[segment_id].has_restarted
+
+    def may_be_expired(self, segment_id: SegmentId) -> bool:
+        return self._replicas[segment_id].log.may_be_expired
+
+    def mark_log_verified(self, segment_id: SegmentId) -> None:
+        self._replicas[segment_id].log.write_expiry_flag(may_be_expired=False)
 
     def mark_obsolete(self, segment_id: SegmentId) -> None:
         self._replicas[segment_id].is_obsolete = True
@@ -361,6 +368,8 @@ class Journal:
             serving_count, leadership = replica.count_serving_members(), replica.leadership
             if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT or replica.has_resigned:
                 continue
+            if replica.is_fenced():
+                continue
             resigned_count = leadership.count_resigned_followers() if leadership is not None else 0
             is_shutdown = resigned_count > 1 and overlapping_ids.issuperset(replica.peer_ids)
             is_peer_stopped = serving_count == 1 and resigned_count > 0 and not is_shutdown
@@ -370,7 +379,7 @@ class Journal:
 
     def list_election_peers(self) -> set[ProcessId]:
         leaderless = (item for item in self._replicas.values() if item.leader_id is None and not item.is_recovering())
-        return {peer_id for replica in leaderless if not replica.has_resigned for peer_id in replica.peer_ids}
+        return {peer_id for replica in leaderless if replica.can_vote() for peer_id in replica.peer_ids}
 
     def count_serving_members(self, segment_id: SegmentId) -> int:
         """Return how many members of an open segment are caught up and healthy, or 0 while it has no leader."""
@@ -454,6 +463,10 @@ class Journal:
             for replica in self._dispatcher.heartbeats.send_heartbeats():
                 replica.send_periodic_messages()
                 self._replica_set.apply_eagerly(replica)
+        if context.clock.now >= self._absence_review_time:
+            self._absence_review_time = context.clock.now + _ABSENCE_REVIEW_INTERVAL_SECONDS
+            for replica in self._replicas.values():
+                replica.review_absence()
         for replica in self._replicas.values():
             if replica.leadership is not None:
                 replica.leadership.check_fence()

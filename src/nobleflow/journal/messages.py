@@ -85,6 +85,8 @@ class Append(ReplicaMessage, tag="ja"):
     """No later term had been won when the leader heard from `catch_up_boot_id`, which then needs no term reports."""
     resigned_boot_id: int | None = None
     """The leader holds the resignation of this boot of the receiver."""
+    may_be_expired: bool = False
+    """As in `SegmentLog`."""
 
 
 class AppendReply(ReplicaMessage):
@@ -141,6 +143,8 @@ class VoteReply(ReplicaMessage, tag="jw"):
     is_granted: bool
     is_recovering: bool
     is_durable: bool
+    is_obsolete: bool = False
+    """As in `Replica`. Without it, the last member that is not fenced would campaign forever."""
 
 
 class TransferLeadership(ReplicaMessage, tag="jt"):

@@ -6,6 +6,7 @@ from math import inf
 from nobleflow.journal.boots import Incarnations, raise_incarnation
 from nobleflow.journal.context import Context
 from nobleflow.journal.election import Election
+from nobleflow.journal.fences import AbsenceTracker
 from nobleflow.journal.health import MIN_ABSENCE_SECONDS
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.leadership import Leadership
@@ -64,7 +65,8 @@ class Replica:
         """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
         self.is_force_requested = False
         self.is_obsolete = False
-        """The ledger has settled a stream whose end this log lacks."""
+        """The ledger has settled a stream whose end this log lacks, or that of another member when it led."""
+        self.absence = AbsenceTracker(context.fences, context.clock, has_restarted=not self._is_named_boot())
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         self.has_resigned = False
@@ -103,6 +105,14 @@ class Replica:
 
     def has_recent_leader(self) -> bool:
         return self.context.clock.now - self._leader_heard_at < MIN_ABSENCE_SECONDS
+
+    def review_absence(self) -> None:
+        if self.leadership is None:
+            contact_time, member_count = self._leader_heard_at, self.count_serving_members()
+        else:
+            contact_time = self.context.clock.now - self.leadership.get_quorum_silence_seconds()
+            member_count = 1 + self.leadership.count_responsive_followers()
+        self.absence.record_contact(contact_time, has_all_members=member_count > len(self.peer_ids))
 
     def can_resign(self) -> bool:
         """Return whether there is a leader that would accept a resignation."""
@@ -431,6 +441,7 @@ class Replica:
             assert self.leadership is None, f"segment_id={self.segment_id.hex()}: two leaders in term={log.term}"
             self.leader_id, self._serving_count = sender, message.serving_count
             self._leader_heard_at = self.context.clock.now
+            log.write_expiry_flag(may_be_expired=message.may_be_expired)
             self.is_resignation_confirmed = self.has_resigned and message.resigned_boot_id == self.boot_id
             self.election.abandon_campaign()
             if self._serving_index == inf:
@@ -521,7 +532,7 @@ class Replica:
 
     def _build_term_report(self, query: TermQuery) -> TermReport:
         log, report = self.log, TermReport(*self.get_envelope(), query.boot_id, self.log.has_new_disk)
-        if self.is_recovering() and log.evicted_index <= query.last_index < log.last_index:
+        if self.is_recovering() and not log.may_be_expired and log.evicted_index <= query.last_index < log.last_index:
             report.previous_index, report.previous_term = query.last_index, log.get_entry_term(query.last_index)
             if log.get_size_bytes(query.last_index, log.last_index) <= _MAX_REPORTED_BYTES:
                 report.entries = list(map(log.get_entry, range(query.last_index + 1, log.last_index + 1)))

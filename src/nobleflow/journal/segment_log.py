@@ -31,7 +31,8 @@ class _StateRecord(msgspec.Struct, array_like=True):
     has_new_disk: bool = False
     recovered_generation: int = -1
     is_uncommitted: bool = False
-    """The last four are absent before format 4."""
+    may_be_expired: bool = False
+    """The last five are absent before format 4."""
 
 
 class SegmentLog:
@@ -52,6 +53,8 @@ class SegmentLog:
         """Up to this generation, the disk is not new, whichever boot a configuration names."""
         self.is_uncommitted = False
         """This member has applied no entry, and has appended none after a known commit."""
+        self.may_be_expired = False
+        """The log is from format 1 or 2, whose tombstones can be lost, and no leader has checked it in the ledger."""
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
@@ -74,6 +77,7 @@ class SegmentLog:
         if record.kind == STATE_RECORD_KIND:
             state = msgspec.msgpack.decode(record.payload, type=_StateRecord)
             self.header_boot_ids = state.first_boot_id, state.second_boot_id, state.third_boot_id
+            self.may_be_expired = state.may_be_expired
             if state.configuration and state.configuration.generation > self.configuration.generation:
                 self.configuration = state.configuration
             if state.configuration == self.configuration:
@@ -107,6 +111,11 @@ class SegmentLog:
         """Keep later boots from abandoning the segment. Before an entry, the record needs no write of its own."""
         if self.is_uncommitted:
             self.is_uncommitted = False
+            self._append_state_record()
+
+    def write_expiry_flag(self, *, may_be_expired: bool) -> None:
+        if may_be_expired != self.may_be_expired:
+            self.may_be_expired = may_be_expired
             self._append_state_record()
 
     def write_term(self, term: int) -> None:
@@ -224,6 +233,7 @@ class SegmentLog:
             self.has_new_disk,
             self._recovered_generation,
             self.is_uncommitted,
+            self.may_be_expired,
         )
         return msgspec.msgpack.encode(state)
 

@@ -71,7 +71,7 @@ class Segment:
         self.is_leading = False
         self.missed_heartbeat_at = -inf
         self.takeover_deadline = inf
-        """Finite while the journal leads, and the streams wait for the ledger's word that none of them has finished."""
+        """When the streams resume without the ledger's word that none has finished. Never if `may_be_expired`."""
         self._lost_leadership_count = 0
         self.is_forced = False
         self.accepts_streams = False
@@ -175,10 +175,13 @@ class Segment:
         """After a restart, the log may be a copy from before the streams' ends. See journal/ledger-fences.md."""
         ledger, now = self._table.context.ledger, self._table.context.clock.monotonic()
         self.missed_heartbeat_at = now - leaderless_seconds
-        may_be_obsolete = self._table.journal.has_restarted(self.segment_id) and not self.is_forced
+        may_be_expired = self._table.journal.may_be_expired(self.segment_id)
+        may_be_obsolete = (self._table.journal.has_restarted(self.segment_id) or may_be_expired) and not self.is_forced
         if may_be_obsolete and (receipts := self._list_open_receipts()):
             callback = partial(self._receive_finished_receipts, self._lost_leadership_count)
             ledger.find_finished_receipts(FindFinishedReceipts(receipts[:MAX_BULK_ITEMS]), callback)
+            if may_be_expired:
+                return
             if (timeout_seconds := LEDGER_TIMEOUT_SECONDS - ledger.get_outage_seconds()) > 0:
                 self.takeover_deadline = now + timeout_seconds
                 return
@@ -201,7 +204,8 @@ class Segment:
             logger.error("segment lacks the end of a settled stream", extra={"segment_id": self.segment_id.hex()})
             self.takeover_deadline = inf
             self._table.journal.mark_obsolete(self.segment_id)
-        elif self.takeover_deadline < inf:
+        elif not self.is_leading:
+            self._table.journal.mark_log_verified(self.segment_id)
             self.resume_streams()
 
     def resume_streams(self) -> None:
