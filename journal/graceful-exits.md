@@ -11,7 +11,8 @@ exceptions: both others keep running, or both have announced a drain, as in a sh
 So a leader first hands over, a recovering member first recovers, and a
 member without a leader waits for one. The limit is `drain_timeout_seconds`, after which the exit code is 1.
 
-A member that is recovering and has no leader waits only 10 s: its segment may be stranded already.
+A member that is recovering and has no leader waits only 10 s: its segment may be stranded already. A fenced copy
+delays no exit.
 
 A leader whose followers have both resigned waits 10 s for a restart, unless both were draining during its own drain.
 

@@ -41,6 +41,12 @@ an arbiter is a permitted fix. A restored ledger is no objection, because the gu
 It was not built, because it breaks "open streams continue while the ledger is unreachable". During an outage no member could
 be replaced, and no stream would survive a restart of its routers. With a timeout on the read it would only narrow the bug further.
 
+A smaller fix was built and rejected. After a restart of all members, their leader waited for `FindFinishedReceipts` without a
+timeout. In the simulator, restored members then did not continue a settled stream without the ledger, and rolling restarts
+needed no ledger. But valid keys must resume their streams during an outage, also after all routers restart
+(`test_open_stream_continues_after_a_restart_of_all_members` failed), and unsettled streams still forked. By the proof above, no
+fix can keep that promise for members that lack the ledger. For those that reach it, the generation in the ledger is still untried.
+
 An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
 `/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).
 

@@ -24,6 +24,14 @@ An independent tester of the open bugs' proofs (a model) confirmed the proof amo
 [ledger as an arbiter](consensus-1-former-members.md) might avoid the wait, which costs only availability. The tester also found
 that any stall satisfied the expected failure, so its set-up now asserts that C was removed.
 
+A second review (by a model) tried three designs against the proof, on paper:
+
+| Design | Result |
+|---|---|
+| C stays a witness, and durably records B's takeover | A and B never read that record while C is cut off, so the run above still loses the entry. |
+| B takes over only after a lease, and A admits a restarted B without C only within it | Safe with bounded clock drift. But any outage of B that outlasts the lease then waits for C, which may be gone for days. |
+| B records its takeover in the ledger, and A asks the ledger or C before it admits a restarted B | Safe, and not built. It needs a conditional write for each segment, and a new step in the model. With C and the ledger down, a restart of B then waits. |
+
 ## Test
 The model's weakening `last_voter_adds_members` is the attempt, and finds two configurations in one generation in 13 steps.
 

@@ -14,6 +14,7 @@ A cut link causes no transfer to a draining follower.
 
 ## Other attempts, and limits
 With three routers, B still exits with 1 at `drain_timeout_seconds`, because the segment has no quorum without it.
+That code is correct: with 0, the operator would take the stop for harmless, while A and C can commit nothing.
 
 ## Test
 `tests/simulation/test_member_selection.py`: `test_cut_link_does_not_return_the_leadership_to_a_draining_router`.

@@ -19,6 +19,9 @@ its header names this boot. A holder that all other holders refuse in this way w
 Where the horizons are gone, a restarted leader [asks the ledger](../ledger-fences.md) before it resumes streams. If one is
 settled or past retention, the copy stops voting and leading.
 
+For a log that was read from files of format 1 or 2, that wait has no timeout. The flag `may_be_expired` is in the state record
+and in each `Append`, so it outlasts elections, snapshots and restarts. The first leader that gets the ledger's answer clears it.
+
 ## Other attempts, and limits
 Treating a horizon as a tombstone would restore the [defects of 0.2.0](../tombstones.md). Horizons are not sent to
 peers, because a refusal is evidence only from a disk that would otherwise have the copy.
@@ -32,7 +35,9 @@ already started, and the ledger's rule covers old backups too.
 
 What remains:
 
-- Without an answer from the ledger in 1.5 s, the stream runs again, as a live one must after a restart during an outage.
+- If 0.3.0 has started the returning router and rewritten its log, and the ledger does not answer in 1.5 s, the stream runs again.
+  Its format is then that of a live segment, which must advance after a restart of all routers during an outage.
+  [A wait for every log](consensus-1-former-members.md) was rejected.
 - The obsolete segment waits for `segment force-close`, and its earlier answers may be readable again. A settlement does not
   show that the segment has expired, so no tombstone is written.
 
@@ -41,7 +46,9 @@ A router that has been absent since 0.2.0 must therefore still be wiped.
 ## Test
 `tests/simulation/test_journal_tombstones.py`: `test_horizons_of_format_2_end_a_stale_copy` and
 `test_horizons_of_format_2_do_not_end_a_live_segment`. `tests/simulation/test_ledger_fences.py`:
-`test_expired_stream_does_not_run_again_after_its_tombstones_were_lost`. With real processes,
+`test_expired_stream_does_not_run_again_after_its_tombstones_were_lost`,
+`test_expired_stream_of_format_2_does_not_run_again_without_the_ledger` and
+`test_live_stream_of_format_2_needs_the_ledger_only_once`, which change only the version in the files' headers. With real processes,
 `tests/integration/test_ledger_fences.py`: `test_backups_of_all_members_do_not_continue_a_settled_stream`.
 
 The expected failures in `tests/known_issues/test_journal_issues.py` show what remains:
@@ -50,3 +57,4 @@ The expected failures in `tests/known_issues/test_journal_issues.py` show what r
 
 ## Cost
 A new ledger operation, and one round trip when a restarted member takes over. Not measured.
+After an upgrade directly from 0.2.0, open streams continue only once the ledger has answered.

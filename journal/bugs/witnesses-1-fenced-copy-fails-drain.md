@@ -1,0 +1,22 @@
+# witnesses-1: a router with a fenced copy could not stop gracefully
+
+## Found
+witnesses-1, a lead that a maintainer of the journal (a model) reproduced on real processes.
+
+## How it showed
+Two members returned after a `force-close`, while the third was down. On SIGTERM, one waited for `drain_timeout_seconds` and
+exited with 1. In the simulator, so did each member of an obsolete segment.
+
+## Cause
+The drain waited for an election and a resignation, which a [fenced copy](../ledger-fences.md) never has. In an obsolete
+segment, only leaders fenced themselves, so the last member campaigned forever.
+
+## Fix
+The drain ignores fenced copies. A `VoteReply` says that its sender is obsolete, which fences the candidate too.
+
+## Test
+`tests/integration/test_ledger_fences.py`: `test_router_with_a_fenced_copy_exits_with_0`. `tests/simulation/test_ledger_fences.py`:
+`test_copy_of_a_force_closed_segment_does_not_delay_a_drain` and `test_obsolete_segment_does_not_prevent_a_graceful_exit`.
+
+## Cost
+One optional field in `VoteReply`.
