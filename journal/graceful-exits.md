@@ -17,7 +17,8 @@ delays no exit.
 A leader whose followers have both resigned waits 10 s for a restart, unless both were draining during its own drain.
 
 While two other routers accept segments, a follower resigns only after every draining follower with a lower process id has
-exited, and the segment has three serving members again (exits-1). The order is total, so these waits form no cycle.
+been replaced, and the segment has three serving members again (exits-1). The order is total, so these waits form no cycle.
+The leader replaces that follower without waiting for its exit (regressions-1).
 
 ## Withdrawing a resignation
 If the resignation is lost, the leader steps down, and needs that member's vote. The member therefore grants that leader's

@@ -26,4 +26,4 @@ With only one remaining router there is no replacement, so streams still wait fo
 `test_draining_follower_waits_until_a_new_router_fills_the_vacancy`.
 
 ## Cost
-The second follower exits about 1 s later. [resignations-1](resignations-1-routers-time-out-together.md) limits its wait.
+The second follower exits about 1 s later. [regressions-1](regressions-1-staggered-exits-strand-streams.md) limits its wait.

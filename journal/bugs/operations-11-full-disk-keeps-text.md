@@ -13,7 +13,8 @@ Items were overwritten, and logs released, only after a new catalog had been wri
 
 ## Fix
 After a failed batch, erased items are overwritten first. A replaced member releases its log without the catalog. So
-does the holder of a closed segment, after 20 s, if two other routers have stored a deletion in it. A log file that
+does the holder of a closed segment, after 20 s, if it has a deletion and
+[two other routers have stored its archive](storage-1-full-disks-release-all-logs.md). A log file that
 nobody needs is deleted even if its last writes failed.
 
 ## Other attempts, and limits
@@ -32,6 +33,7 @@ peers.
 ## What remains
 On a full disk, a log file stays while an open segment needs it. The process leaves such segments after 5 s, or after 30 s
 with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum.
+The log of a closed segment stays while fewer than two other routers have stored its archive.
 
 Releasing that log after 25 s was tried in the simulator. It removes the prompt, and loses confirmed data: an entry commits
 while the third member is down, the full member restarts, the leader loses its disk, and the third returns. No member then has

@@ -13,3 +13,4 @@ At `drain_timeout_seconds`, both resigned at once.
 **Test.** `test_members_do_not_wait_for_a_draining_follower_that_finishes_a_long_answer`.
 
 **Cost.** If the long answer ends within one heartbeat of that limit, two followers can again resign at once.
+[regressions-1](regressions-1-staggered-exits-strand-streams.md) therefore replaced this fix.

@@ -266,3 +266,26 @@ def test_drain_does_not_wait_for_a_vacancy_that_only_a_router_with_a_failing_dis
     cluster.advance_time(40)
 
     stop_concurrently(cluster, [follower])
+
+
+@pytest.mark.parametrize("answer_seconds", [5.5 + step / 10 for step in range(6)])
+def test_follower_that_finishes_a_long_answer_does_not_resign_together_with_the_other(answer_seconds):
+    cluster, client, (leader, *followers) = start_stream(5)
+    cluster.add_worker(router=leader, decode_tokens_per_second=10)
+    client.disconnect()
+    slow_router, fast_router = sorted(followers, key=lambda router: router.processes[0].info.process_id)
+    slow_router.processes[0].core.start_drain()
+    ready_times = {slow_router: cluster.events.now + answer_seconds, fast_router: cluster.events.now}
+
+    def stop_ready_routers():
+        for router, ready_time in list(ready_times.items()):
+            if cluster.events.now >= ready_time and can_exit(router):
+                cluster.events.schedule(0.1, router.kill)
+                del ready_times[router]
+        return not ready_times
+
+    cluster.run_until(stop_ready_routers, 30, step_seconds=0.02)
+
+    cluster.advance_time(1)
+    assert_resumption(cluster, client, leader)
+    assert_progress(cluster, client)

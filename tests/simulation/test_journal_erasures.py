@@ -205,3 +205,30 @@ def test_archive_counts_as_incomplete_only_once_its_write_stalls():
     assert list_copy_states(node.journal, ()) == {segment_id: "closed"}
     cluster.advance_time(1)
     assert list_copy_states(node.journal, ()) == {segment_id: "writing"}
+
+
+@pytest.mark.parametrize("full_count", [2, 3])
+def test_full_disks_keep_the_log_until_two_other_routers_have_stored_the_close(full_count, monkeypatch):
+    cluster = JournalCluster()
+    leader, full_nodes = cluster.nodes[0], cluster.nodes[-full_count:]
+    segment_id = fill_segment(cluster, [PROMPT, b"kept"])
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    cluster.advance_time(3)
+    with monkeypatch.context() as patch:  # The disks fill between the closing entry and the catalog.
+        for node in full_nodes:
+            patch.setattr(node.journal._store.writer, "start_write", lambda *_: None)
+        leader.journal.close_segment(segment_id)
+        cluster.advance_time(0.5)
+    for node in full_nodes:
+        free_bytes, node.disk.free_bytes = node.disk.free_bytes, 0
+    cluster.advance_time(60)
+
+    if leader not in full_nodes:
+        leader.restart(MemoryDisk())
+    for node in full_nodes:
+        node.crash()
+        node.disk.free_bytes = free_bytes
+        node.restart()
+    cluster.advance_time(15)
+    assert [node.journal.get_item_state(segment_id, 1) for node in cluster.nodes] == ["present"] * 3
+    assert leader.read_archive(segment_id) == [None, b"kept"]

@@ -232,6 +232,11 @@ class ArchiveStore:
         """Return whether the segment's log is about to be released, with any record that is appended until then."""
         return self.writer.is_releasing(segment_id)
 
+    def has_durable_archive(self, segment_id: SegmentId) -> bool:
+        """Return whether the disk has the close marker and all items of a segment with erasures."""
+        is_complete = self.get_phase(segment_id) == "closed" and segment_id not in self.damaged_segment_ids
+        return is_complete and segment_id in self.writer.durable_closed_ids
+
     def add_holders(self, segment_id: SegmentId, process_ids: tuple[ProcessId, ...]) -> None:
         if self._context.add_holders(segment_id, process_ids):
             self.writer.write_catalog()

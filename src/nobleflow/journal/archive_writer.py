@@ -23,6 +23,7 @@ class _Batch:
     """Segments whose logs and snapshots can go once the catalog is durable."""
     has_catalog: bool = False
     erasures: dict[SegmentId, Erasures] = field(default_factory=dict)
+    closed_ids: set[SegmentId] = field(default_factory=set)
     writes: list[tuple[Archive, int, int]] = field(default_factory=list)
     snapshots: dict[SegmentId, tuple[ReplaceFile, Callable[[bool], None]]] = field(default_factory=dict)
 
@@ -30,6 +31,8 @@ class _Batch:
 class ArchiveWriter:
     def __init__(self, storage: MonitoredStorage, catalog: Catalog, write_ahead_log: WriteAheadLog) -> None:
         self.durable_erasures = dict(catalog.erasures)
+        self.durable_closed_ids = _find_closed_ids(catalog)
+        """Those of `durable_erasures` whose close marker and archive index are on the disk."""
         self._storage = storage
         self._catalog = catalog
         self._write_ahead_log = write_ahead_log
@@ -93,6 +96,7 @@ class ArchiveWriter:
         operations += [operation for operation, _ in batch.snapshots.values()]
         if batch.has_catalog:
             batch.erasures, content = dict(self._catalog.erasures), encode_catalog(self._catalog)
+            batch.closed_ids = _find_closed_ids(self._catalog)
             operations.append(ReplaceFile(CATALOG_NAME, lambda: content))
         if deletions or operations or erasing_operations:
             self._submitted, self._pending = batch, _Batch()
@@ -105,7 +109,7 @@ class ArchiveWriter:
             for archive, size_bytes, erasing_operation_count in batch.writes:
                 archive.finish_write(size_bytes, erasing_operation_count)
             if batch.has_catalog:
-                self.durable_erasures = batch.erasures
+                self.durable_erasures, self.durable_closed_ids = batch.erasures, batch.closed_ids
         else:
             self._pending.deleted_names += dict.fromkeys(batch.deleted_names)
             self._pending.finished_segment_ids += batch.finished_segment_ids
@@ -116,3 +120,7 @@ class ArchiveWriter:
                 self.release_log(segment_id)
         for _, callback in batch.snapshots.values():
             callback(is_successful)
+
+
+def _find_closed_ids(catalog: Catalog) -> set[SegmentId]:
+    return {key for key in catalog.erasures if (marker := catalog.markers.get(key)) and marker.index_location}

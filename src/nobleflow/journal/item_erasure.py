@@ -25,6 +25,8 @@ class ItemEraser:
         self._clock = clock
         self._reports: dict[SegmentId, dict[ProcessId, Erasures]] = {}
         """What each holder, this one included, last announced as durable."""
+        self._archive_holder_ids: dict[SegmentId, set[ProcessId]] = {}
+        """The processes of other routers that have reported `has_durable_archive` since the last announcement."""
         self._pending_checks: dict[int, tuple[float, Callable[[], None]]] = {}
         """The deadline and the callback, by `check_id`."""
         self._announcement_time = 0.0
@@ -56,6 +58,8 @@ class ItemEraser:
     def receive_erasures(self, sender: ProcessId, message: ItemsErased) -> None:
         self._store.add_erasures(message.segment_id, message.erasures)
         self._reports.setdefault(message.segment_id, {})[sender] = message.erasures
+        if message.has_durable_archive and not is_same_router(sender, self._context.member.process_id):
+            self._archive_holder_ids.setdefault(message.segment_id, set()).add(sender)
 
     def check_timeouts(self) -> None:
         if self._context.clock.now >= self._announcement_time:
@@ -67,6 +71,7 @@ class ItemEraser:
             self.announce_erasures(includes_unchanged=True)
             if self._context.storage.get_unhealthy_seconds() > LOG_RELEASE_SECONDS:
                 self._release_logs()
+            self._archive_holder_ids.clear()
         elapsed_seconds = self._clock.monotonic() - self._countdown_time
         if elapsed_seconds >= self._context.config.retention_seconds / EXPIRY_CHECKS_PER_RETENTION:
             self._countdown_time += elapsed_seconds
@@ -78,17 +83,15 @@ class ItemEraser:
             reports = self._reports.setdefault(segment_id, {})
             if includes_unchanged or reports.get(own_id, NO_ERASURES) != erasures:
                 reports[own_id] = erasures
+                message = ItemsErased(segment_id, erasures, self._store.has_durable_archive(segment_id))
                 for holder_id in self._context.list_other_holders(segment_id):
-                    self._context.send_message(holder_id, ItemsErased(segment_id, erasures))
+                    self._context.send_message(holder_id, message)
 
     def _release_logs(self) -> None:
-        """A closed segment's log waits for a catalog that a full disk never takes. Two other routers have written."""
-        for segment_id, reports in self._reports.items():
-            peer_ids = [
-                key for key, report in reports.items() if report.deleted and key != self._context.member.process_id
-            ]
+        """Release a log with a deleted item without a durable catalog, if two other routers have the archive."""
+        for segment_id, peer_ids in self._archive_holder_ids.items():
             is_closing = segment_id in self._store.catalog.markers and self._store.is_releasing(segment_id)
-            if is_closing and count_routers(peer_ids) > 1:
+            if is_closing and self._store.get_erasures(segment_id).deleted and count_routers(peer_ids) > 1:
                 self._store.writer.release_log(segment_id)
 
     def _expire_items(self, elapsed_seconds: float) -> None:

@@ -176,7 +176,7 @@ class Journal:
         return any(
             peer_id in process_ids and peer_id < replica.process_id and peer_id != replica.leader_id
             for replica in self._replicas.values()
-            if not replica.has_resigned
+            if not (replica.has_resigned or replica.is_fenced() or replica.is_unrecoverable())
             for peer_id in replica.peer_ids
         )
 

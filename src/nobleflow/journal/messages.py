@@ -246,6 +246,8 @@ class ItemsErased(JournalMessageBase, tag="je"):
     """What the sender's disk lists. Sent to the other holders when it changes, and periodically."""
 
     erasures: Erasures
+    has_durable_archive: bool = False
+    """The sender's disk has the segment's close marker and complete archive."""
 
 
 class DeletionCheck(JournalMessageBase, tag="jdc"):

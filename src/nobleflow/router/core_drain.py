@@ -1,12 +1,11 @@
 """Empties a process in steps that are far enough apart for no stream to wait for two of them in a row."""
 
 from itertools import islice
-from math import inf
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.journal.voter_configuration import REPLICA_COUNT
-from nobleflow.protocol.identifiers import ProcessId, count_routers
+from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.reader import Reader
 from nobleflow.streams.reader_registry import ReaderRegistry
@@ -25,7 +24,6 @@ _READER_MOVE_SECONDS = 1.5
 """How long a reader is served after the request to move. A client that ignores the request is then sent away."""
 _FAILURE_DETECTION_SECONDS = 1.5
 """A member that fell silent just before the drain has been noticed by then, at any election_timeout_seconds."""
-_RESIGNATION_TURN_SECONDS = 4.0
 _SETTLING_SECONDS = 0.3
 """A follower learns of a member's failure only with its leader's next heartbeat."""
 _PEER_RESTART_SECONDS = 10.0
@@ -53,8 +51,6 @@ class Drain:
         self._is_needed = True
         self._resignation_deferred_until = now
         self._is_resignation_deferred = False
-        self._ready_after_seconds = inf
-        """When, in `_elapsed_seconds`, the process first asked to resign."""
         self._early_readers: set[Reader] = set()
         """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
@@ -74,7 +70,6 @@ class Drain:
 
     def resign(self) -> bool:
         """Resign once the drain is complete. Return whether the leaders have confirmed that."""
-        self._ready_after_seconds = min(self._ready_after_seconds, self._elapsed_seconds)
         if is_complete := self.is_complete() and not self._is_resignation_deferred:
             self._table.journal.resign()
         return is_complete and not self._table.journal.has_unconfirmed_resignation()
@@ -124,13 +119,9 @@ class Drain:
     def _must_defer_resignation(self) -> bool:
         """A leader needs one follower to replace the other, so draining followers resign in order of process id.
 
-        One that finishes long answers resigns much later, so the wait is limited, and differs for each router.
+        The leader replaces the first without waiting for its exit, which long answers can delay.
         """
-        draining_ids, own_id = self._list_draining_peers(), self._table.context.outbox.local_id
-        timeout_seconds = _RESIGNATION_TURN_SECONDS * count_routers(key for key in draining_ids if key < own_id)
-        if self._elapsed_seconds > self._ready_after_seconds + timeout_seconds:
-            return False
-        return self._can_replace_member() and self._table.journal.has_preceding_follower(draining_ids)
+        return self._can_replace_member() and self._table.journal.has_preceding_follower(self._list_draining_peers())
 
     def _would_exit_strand_segment(self) -> bool:
         """With one member absent, the next boot can recover only through a leader that holds the resignation.

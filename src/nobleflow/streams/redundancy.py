@@ -88,7 +88,8 @@ class RedundancyController:
 
     def _review_open_segment(self, segment_id: SegmentId, retained_ids: list[ProcessId], is_draining: bool) -> None:
         if self._journal.count_serving_members(segment_id) == REPLICA_COUNT:
-            self._separate_zones(segment_id, retained_ids)
+            if not self._replace_draining_follower(segment_id, retained_ids):
+                self._separate_zones(segment_id, retained_ids)
             return
         if (retained_voter := self._membership.get_peer(retained_ids[0])) is None:
             return
@@ -114,6 +115,19 @@ class RedundancyController:
             return False  # Both have unhealthy disks, and either may stop writing first.
         is_absent = peer is not None and has_been_absent(peer, self._reviewed_at, min_seconds)
         return is_absent or self._has_failed(process_id, min_seconds)
+
+    def _replace_draining_follower(self, segment_id: SegmentId, retained_ids: list[ProcessId]) -> bool:
+        """Return whether both followers drain. If so, replace the one with the lower id, for which the other waits."""
+        member_ids = self._journal.find_members(segment_id)
+        peers = (self._membership.get_peer(key) for key in member_ids if key != self._info.process_id)
+        draining_ids = [peer.info.process_id for peer in peers if peer and peer.load.is_draining]
+        if len(draining_ids) < REPLICA_COUNT - 1:
+            return False
+        retained_id = max(draining_ids)
+        added = self._select_holder(segment_id, self._list_holder_infos([retained_id]), self._info.process_id)
+        if added and retained_id in retained_ids:
+            self._change_members(segment_id, retained_id, added)
+        return True
 
     def _separate_zones(self, segment_id: SegmentId, retained_ids: list[ProcessId]) -> None:
         """Replace a healthy follower if that adds a zone, as after the zone's return."""
