@@ -1,7 +1,5 @@
 # primaries-4: an x400Address or ediPartyName entry hides all names of a certificate
 
-Status: open
-
 **Found by** an independent tester of the fixes to the ledger nodes (a model).
 
 **How it showed.** A valid renewal that added such an entry was refused. If the certificate in use had one, a
@@ -10,12 +8,9 @@ certificate for another host was installed, and clients failed. Both happened in
 **Cause.** The fix of failover-4 is incomplete. `cryptography` raises `UnsupportedGeneralNameType` for such an entry,
 and `_list_names` in `network/certificates.py` then returns an empty list.
 
-**Fix.** None. No fix was tried, for lack of time.
+**Fix.** `_list_names` reads the DNS names and IP addresses from the certificate's DER encoding, and skips all other
+entries, which no client compares with its host. Nothing else was tried.
 
-**Test.** `test_primaries_4_renewal_compares_host_names_despite_an_unsupported_name`, expected to fail for both entry
-types and both results. It passes without the entry.
+**Test.** `test_renewal_compares_host_names_despite_an_unsupported_name`.
 
-**Cost.** None.
-
-**What remains.** Installing a certificate that adds such an entry needs a restart, and the names of its successor are
-not checked.
+**Cost.** A DER parser of 15 lines.

@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import logging
 import ssl
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from fnmatch import fnmatchcase
+from ipaddress import ip_address
 from pathlib import Path
 
 from cryptography import x509
@@ -18,6 +19,9 @@ from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS
 from nobleflow.network.secrets_file import RELOAD_INTERVAL_SECONDS
 from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
+
+_EXTENSIONS_TAG, _DNS_NAME_TAG, _IP_ADDRESS_TAG = 0xA3, 0x82, 0x87
+_ALTERNATIVE_NAME_OID = b"\x55\x1d\x11"
 
 logger = logging.getLogger(__name__)
 
@@ -185,10 +189,34 @@ async def fetch_expiry_time(address: str, context: ssl.SSLContext) -> float | No
 
 
 def _list_names(certificate: x509.Certificate) -> list[str]:
-    with contextlib.suppress(x509.ExtensionNotFound, x509.UnsupportedGeneralNameType, ValueError):
-        extension = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
-        return [str(name.value).lower() for name in extension.value]
-    return []
+    """Return the host names and addresses. `certificate.extensions` fails if any entry has an unsupported type."""
+    names = []
+    with contextlib.suppress(ValueError):
+        extensions = dict(_parse_sequence(certificate.tbs_certificate_bytes)).get(_EXTENSIONS_TAG, b"")
+        for _, extension in _parse_sequence(extensions):
+            (_, oid), *_, (_, value) = _parse_elements(extension)
+            for tag, name in _parse_sequence(value) if oid == _ALTERNATIVE_NAME_OID else ():
+                if tag == _DNS_NAME_TAG:
+                    names.append(name.decode(errors="replace").lower())
+                elif tag == _IP_ADDRESS_TAG and len(name) in (4, 16):
+                    names.append(str(ip_address(name)))
+    return names
+
+
+def _parse_sequence(der: bytes) -> Iterator[tuple[int, bytes]]:
+    for _, content in _parse_elements(der):
+        yield from _parse_elements(content)
+
+
+def _parse_elements(der: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield the tag and the content of each consecutive DER element."""
+    while der:
+        (tag, length), offset = der[:2], 2
+        if length & 0x80:
+            offset += length & 0x7F
+            length = int.from_bytes(der[2:offset])
+        yield tag, der[offset : offset + length]
+        der = der[offset + length :]
 
 
 def _do_names_match(first_name: str, second_name: str) -> bool:

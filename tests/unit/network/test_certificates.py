@@ -12,7 +12,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from nobleflow.localcluster.certificates import CertificateAuthority, Certificates
 from nobleflow.network import certificates
-from nobleflow.network.certificates import CertificateInstaller, watch_certificates
+from nobleflow.network.certificates import CertificateInstaller, RenewalValidator, watch_certificates
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
 from tests.certificates import create_certificates
@@ -77,3 +77,53 @@ async def test_unexpected_exception_of_a_parser_only_refuses_the_files(monkeypat
     with pytest.raises(asyncio.CancelledError):
         await watch_certificates([__file__], Mock(side_effect=outcomes))
     assert caplog.messages == ["certificates not reloaded"]
+
+
+def create_certificate_pem(files, host_name, additional_name_der):
+    """Return a copy of `files.cert_file` whose alternative names are `host_name` and `additional_name_der`."""
+    template = x509.load_pem_x509_certificate(files.cert_file.read_bytes())
+    validity = template.not_valid_before_utc, template.not_valid_after_utc
+    extensions = [extension for extension in template.extensions if extension.oid != x509.OID_SUBJECT_ALTERNATIVE_NAME]
+    builder = x509.CertificateBuilder(
+        template.issuer, template.subject, template.public_key(), 7, *validity, extensions
+    )
+    names_der = bytes([0x82, len(host_name)]) + host_name.encode() + additional_name_der
+    names = x509.UnrecognizedExtension(x509.OID_SUBJECT_ALTERNATIVE_NAME, bytes([0x30, len(names_der)]) + names_der)
+    key = serialization.load_pem_private_key(files.ca_file.with_name("ca.key").read_bytes(), None)
+    certificate = builder.add_extension(names, critical=False).sign(key, hashes.SHA256())
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+@pytest.mark.parametrize(
+    "name_der", [b"\xa3\x02\x30\x00", b"\xa5\x05\xa1\x03\x0c\x01a"], ids=["x400Address", "ediPartyName"]
+)
+@pytest.mark.parametrize("is_same_host", [True, False], ids=["same_host", "other_host"])
+def test_renewal_compares_host_names_despite_an_unsupported_name(tmp_path, name_der, is_same_host):
+    files = create_certificates(tmp_path / "current", "DNS:router.invalid")
+    current_pem = create_certificate_pem(files, "router.invalid", b"" if is_same_host else name_der)
+    renewed_host, renewed_name_der = ("router.invalid", name_der) if is_same_host else ("other.invalid", b"")
+    renewed_pem = create_certificate_pem(files, renewed_host, renewed_name_der)
+    files.cert_file.write_bytes(current_pem)
+    validator = RenewalValidator(files.cert_file, files.key_file, files.ca_file)
+    files.cert_file.write_bytes(renewed_pem)
+    context = create_server_context(files.cert_file, files.key_file)
+    assert find_handshake_error(context, create_operator_context(files.ca_file), renewed_host) is None
+
+    is_accepted = True
+    try:
+        validator.validate_files()
+    except ConfigError as error:
+        if "but none of" not in str(error):
+            raise
+        is_accepted = False
+
+    assert is_accepted == is_same_host
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "::1"])
+def test_renewal_without_the_only_address_is_refused(tmp_path, address):
+    files = create_certificates(tmp_path / "current", f"IP:{address}")
+    validator = RenewalValidator(files.cert_file, files.key_file, files.ca_file)
+    renew_certificate(files)
+    with pytest.raises(ConfigError, match=rf"previous_names=\['{address}'\]"):
+        validator.validate_files()
