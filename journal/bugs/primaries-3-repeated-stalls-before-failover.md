@@ -1,7 +1,5 @@
 # primaries-3: an intermittently read damaged page causes repeated stalls before a failover
 
-Status: open
-
 **Found by** an independent tester of the fixes to the ledger nodes (a model).
 
 **How it showed.** One caller repeated a deposit to a wallet on a damaged page 2 to 8 s after each 503. In 6 runs the
@@ -11,11 +9,10 @@ find arguable, because the primary commits between the requests.
 **Cause.** A request expires after 4 s, less than `FAILOVER_TIMEOUT_SECONDS` (5 s), and `StallDetector.record_sample`,
 from the fix of failover-1, resets its timer between the requests.
 
-**Fix.** None. No fix was tried, for lack of time.
+**Fix.** The first checksum failure now starts a [switchover](primaries-1-damaged-page-blocks-clone.md). For other read
+errors, `StallDetector` adds up the samples with failed batches and waiting clients, until none has failed for 30 s. That
+timeout also doubles with each failover. Nothing else was tried.
 
-**Test.** `test_primaries_3_two_stalls_of_four_seconds_cause_a_failover`, expected to fail. It gives the detector
-synthetic samples, and passes without the 2 s between the stalls.
+**Test.** `test_stalls_from_failed_batches_accumulate`.
 
-**Cost.** None.
-
-**What remains.** Each such request delays other wallets' requests until the primary changes. It changed in every run.
+**Cost.** A batch that fails on every node causes its first failover sooner.

@@ -4,11 +4,19 @@ import os
 import shutil
 
 import psutil
+import pytest
 
-from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses
+from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.localcluster.system import run_program
+from nobleflow.protocol.ledger import Audit
 from tests.conftest import ClusterFactory
-from tests.integration.test_ledger_node_durability import assert_balance, deposit_credits, start_ledger, wait_for_status
+from tests.integration.test_ledger_node_durability import (
+    assert_balance,
+    deposit_credits,
+    fetch_value,
+    start_ledger,
+    wait_for_status,
+)
 from tests.support import wait_until
 
 
@@ -39,3 +47,22 @@ async def test_primary_with_a_full_disk_leaves_the_cluster_until_it_has_space(st
     os.unlink(filler_file)
     await assert_balance(cluster, 877)
     assert {item.process for item in primary.pop_unplanned_exits()} <= {"etcd"}
+
+
+@pytest.mark.parametrize("reader", ["clone", "scan"])
+async def test_primary_with_a_damaged_page_switches_over(start_cluster: ClusterFactory, reader: str) -> None:
+    cluster, (primary, standby, _) = await start_ledger(start_cluster)
+    await deposit_credits(cluster, 777)
+    # No batch reads this table. It is empty, so its first page is not in the buffer cache.
+    path = await fetch_value(primary, "SELECT pg_relation_filepath('archived_charges')", "nobleflow")
+    (primary.data_directory / "servers/postgres" / path).write_bytes(bytes(8).ljust(8192, b"\xa5"))
+
+    if reader == "clone":
+        await cluster.restart(standby, disk="empty")
+    else:
+        assert (await cluster.ledger_client.execute(Audit(), TIMEOUT_SECONDS)).violations == []
+
+    await assert_balance(cluster, 877)
+    assert (await wait_until_fully_replicated(cluster))[0] is not primary
+    assert "database has a damaged page" in primary.read_log()
+    assert cluster.ledger_client.rollback_count == 0

@@ -6,8 +6,9 @@ from collections.abc import Callable
 import pytest
 
 from nobleflow.ledger.activity import ServiceActivity
+from nobleflow.ledger.node.damaged_pages import can_switch_over
 from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
-from nobleflow.ledger.node.stall_detector import StallDetector
+from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, StallDetector
 
 request_counts = itertools.count(1)
 
@@ -67,3 +68,31 @@ def test_healthy_roles_do_not_hide_a_fault(field_name: str) -> None:
     assert is_fully_replicated(statuses)
     setattr(statuses["b"], field_name, True)
     assert not is_fully_replicated(statuses)
+
+
+@pytest.mark.parametrize(
+    ("retry_seconds", "follows_failover", "needs_failover"),
+    [(2, False, True), (8, False, True), (31, False, False), (2, True, False)],
+)
+def test_stalls_from_failed_batches_accumulate(retry_seconds, follows_failover, needs_failover) -> None:
+    stall_samples = [True] * round(4 / SAMPLE_INTERVAL_SECONDS)
+    retry_delay_samples = [False] * round(retry_seconds / SAMPLE_INTERVAL_SECONDS)
+    detector, failure_count = StallDetector(), 0
+    if follows_failover:
+        detector.record_failover()
+    for commit_count, is_batch_failing in enumerate(stall_samples + retry_delay_samples + stall_samples):
+        failure_count += is_batch_failing
+        primary = build_primary(commit_count=commit_count, failure_count=failure_count)
+        detector.record_sample(ServiceActivity(refused_request_count=failure_count), primary)
+    assert detector.is_stalled
+    assert detector.needs_failover == needs_failover
+
+
+def test_switchover_needs_synchronous_standbys_that_are_intact_and_upgraded() -> None:
+    def build_peer(**fields: object) -> NodeStatus:
+        return NodeStatus(**{"attempt_id": "b", "role": "synchronous_standby", "service": ServiceActivity()} | fields)
+
+    assert can_switch_over([build_peer(), build_peer(role="catching_up")])
+    assert not can_switch_over([build_peer(role="catching_up")])
+    assert not can_switch_over([build_peer(), build_peer(has_damaged_page=True)])
+    assert not can_switch_over([build_peer(), build_peer(service=None)])

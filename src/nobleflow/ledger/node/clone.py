@@ -9,8 +9,10 @@ import os
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from secrets import token_hex
+from typing import IO
 
 import psutil
 
@@ -20,6 +22,7 @@ from nobleflow.network.files import sync_path
 CLONE_LABEL = "nobleflow clone"
 """Distinguishes a clone from an operator's backup."""
 UNREADABLE_OPTION = "--unreadable"
+CHECKSUM_ERROR_CHANNEL = "clone_checksum_error"
 PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 6.0
 """Longer than the DSN's connection timeouts for both peers."""
@@ -73,7 +76,10 @@ def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path) -
         raise SourceLostError("no primary responds")
     options = [f"--dbname={dsn}", f"--pgdata={output_directory}", f"--label={CLONE_LABEL}"]
     command = [str(binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot", "--no-manifest"]
-    with subprocess.Popen(command) as backup:
+    with (
+        _report_checksum_error(binary_directory, dsn, timeline) as error_file,
+        subprocess.Popen(command, stderr=error_file, env=os.environ | {"LC_ALL": "C"}) as backup,
+    ):
         failed_probe_count = 0
         while failed_probe_count < MAX_FAILED_PROBE_COUNT:
             with contextlib.suppress(subprocess.TimeoutExpired):
@@ -87,6 +93,21 @@ def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path) -
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
     raise SourceLostError(f"the clone is cancelled, because the primary of {timeline=} no longer responds")
+
+
+@contextlib.contextmanager
+def _report_checksum_error(binary_directory: Path, dsn: str, timeline: str) -> Iterator[IO[str]]:
+    """Yield a file for pg_basebackup's stderr. Notify the primary of `timeline` if it reports a checksum error."""
+    with open(os.memfd_create("pg_basebackup-stderr"), "w+", errors="replace") as error_file:
+        try:
+            yield error_file
+        finally:
+            error_file.seek(0)
+            sys.stderr.write(error_text := error_file.read())
+            if "checksum error occurred" in error_text and _fetch_primary_timeline(binary_directory, dsn) == timeline:
+                options = [f"--command=NOTIFY {CHECKSUM_ERROR_CHANNEL}", f"{dsn}&dbname=postgres"]
+                with contextlib.suppress(subprocess.SubprocessError):
+                    subprocess.check_output([binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS)
 
 
 def _fetch_primary_timeline(binary_directory: Path, dsn: str) -> str | None:

@@ -79,6 +79,8 @@ class NodeStatus(Struct, kw_only=True):
     service: ServiceActivity | None = None
     has_silent_service: bool = False
     has_stalled_primary: bool = False
+    has_damaged_page: bool = False
+    """A page failed its checksum during this attempt, while the node was the primary."""
 
     def find_fault(self) -> str | None:
         """Return why the ledger is degraded although the role of this node may be a healthy one."""

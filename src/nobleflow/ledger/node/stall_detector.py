@@ -13,6 +13,8 @@ REPORT_TIMEOUT_SECONDS = 2.0
 FAILOVER_TIMEOUT_SECONDS = 5.0
 """Longer than commits wait for the removal of a failed standby."""
 MAX_FAILOVER_TIMEOUT_SECONDS = 160.0
+FAILURE_RESET_SECONDS = 30.0
+"""Stalls from failed batches accumulate until none has failed for this long, because one request lasts only 4 s."""
 
 _MAX_IDLE_SAMPLE_COUNT = 3
 
@@ -23,6 +25,8 @@ class StallDetector:
         """Whether the database has the schema of this release, which a service of the previous release refuses."""
         self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
         self._stall_seconds = 0.0
+        self._failure_seconds = self._seconds_since_failure = 0.0
+        self._failure_timeout_seconds = FAILOVER_TIMEOUT_SECONDS
         self._idle_sample_count = 0
         self._is_recovering = False
         self._refused_request_count = 0
@@ -34,15 +38,16 @@ class StallDetector:
 
     @property
     def needs_failover(self) -> bool:
-        return self._stall_seconds >= self._timeout_seconds
+        return self._stall_seconds >= self._timeout_seconds or self._failure_seconds >= self._failure_timeout_seconds
 
     def reset_samples(self) -> None:
         """Call it when the primary changes."""
-        self._stall_seconds, self._primary_activity = 0.0, None
+        self._stall_seconds, self._failure_seconds, self._primary_activity = 0.0, 0.0, None
 
     def record_failover(self) -> None:
         """Wait twice as long next time unless a commit follows, because the cause may be the same on every node."""
         self._timeout_seconds = min(2 * self._timeout_seconds, MAX_FAILOVER_TIMEOUT_SECONDS)
+        self._failure_timeout_seconds = min(2 * self._failure_timeout_seconds, MAX_FAILOVER_TIMEOUT_SECONDS)
 
     def record_sample(self, local: ServiceActivity | None, primary: NodeStatus | None) -> None:
         """`primary` is None if its node did not respond within STATUS_TIMEOUT_SECONDS."""
@@ -50,10 +55,15 @@ class StallDetector:
         has_clients = refused_request_count > self._refused_request_count
         self._refused_request_count = refused_request_count
         self._idle_sample_count = 0 if has_clients else self._idle_sample_count + 1
+        self._seconds_since_failure += SAMPLE_INTERVAL_SECONDS
+        if self._seconds_since_failure >= FAILURE_RESET_SECONDS:
+            self._failure_seconds, self._failure_timeout_seconds = 0.0, FAILOVER_TIMEOUT_SECONDS
         if self._has_progress(primary) or self._idle_sample_count >= _MAX_IDLE_SAMPLE_COUNT:
             self._stall_seconds = 0.0
         elif has_clients:
             self._stall_seconds += SAMPLE_INTERVAL_SECONDS + (STATUS_TIMEOUT_SECONDS if primary is None else 0.0)
+            if self._seconds_since_failure == 0:
+                self._failure_seconds += SAMPLE_INTERVAL_SECONDS
 
     def _has_progress(self, primary: NodeStatus | None) -> bool:
         if primary is None:
@@ -63,7 +73,7 @@ class StallDetector:
             return not self.is_schema_migrated
         previous, self._primary_activity = self._primary_activity, activity
         if previous and activity.failure_count != previous.failure_count:
-            self._is_recovering = True
+            self._is_recovering, self._seconds_since_failure = True, 0.0
         elif previous and activity.commit_count > previous.commit_count:
             # A batch that always fails, as for a damaged page, alternates with commits of the clients' empty probes.
             # So the first commits after a failure prove nothing.

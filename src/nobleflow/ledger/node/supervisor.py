@@ -15,6 +15,7 @@ import aiohttp
 from nobleflow.ledger.node.binaries import prepare_server_directory
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.damaged_pages import demote_damaged_primary
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
 from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
@@ -140,6 +141,7 @@ class Attempt:
             group.create_task(self._monitor_cluster(session, etcd))
             group.create_task(Watchdog(self._config, self._tls, self._status, session).run())
             group.create_task(repair_stalled_standby(self._config, self._status, session))
+            group.create_task(demote_damaged_primary(self._config, self._tls, self._status, session))
             raise ServerError(f"etcd exited with code={await server.wait()}")
 
     async def _run_patroni(self, etcd: EtcdClient) -> None:

@@ -1,0 +1,72 @@
+"""Switches over from a primary with a damaged page, which fails every clone, scan and batch that reads it.
+
+Safety does not depend on this module: the guards of patroni_guards.py apply to a switchover as to a failover.
+"""
+
+import asyncio
+import contextlib
+import logging
+
+import aiohttp
+import asyncpg
+
+from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.ledger.node.clone import CHECKSUM_ERROR_CHANNEL
+from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.server_config import SUPERUSER, build_dsn
+from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+
+_CHECK_INTERVAL_SECONDS = 0.5
+_QUERY_TIMEOUT_SECONDS = 2.0
+_SWITCHOVER_TIMEOUT_SECONDS = 30.0
+# It omits a base backup's failure unless the file has several (basebackup.c), so a clone sends a notification.
+_FAILURE_COUNT_QUERY = "SELECT coalesce(sum(checksum_failures), 0)::bigint FROM pg_stat_database"
+_POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
+
+logger = logging.getLogger(__name__)
+
+
+async def demote_damaged_primary(
+    config: NodeConfig, tls: TlsFiles, status: NodeStatus, session: aiohttp.ClientSession
+) -> None:
+    """Run until cancelled. A switchover shuts down cleanly, so this node follows its successor without a clone."""
+    dsn = build_dsn([config.member], tls, SUPERUSER)
+    while True:
+        await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+        with contextlib.suppress(*REQUEST_ERRORS, *_POSTGRES_ERRORS):
+            if status.role == "primary" and await _wait_for_checksum_failure(dsn, status):
+                if not status.has_damaged_page:
+                    status.has_damaged_page = True
+                    logger.error("database has a damaged page", extra={"directory": str(config.postgres_directory)})
+                if can_switch_over(list((await fetch_statuses(session, config.peers)).values())):
+                    await _request_switchover(config, session)
+
+
+def can_switch_over(peers: list[NodeStatus]) -> bool:
+    """Any synchronous standby may be promoted, so none may be damaged too, or run release 0.3.0."""
+    standbys = [peer for peer in peers if peer.role == "synchronous_standby"]
+    return bool(standbys) and all(peer.service is not None and not peer.has_damaged_page for peer in standbys)
+
+
+async def _wait_for_checksum_failure(dsn: str, status: NodeStatus) -> bool:
+    """Return False if the node stops being the primary first."""
+    connection = await asyncpg.connect(dsn, timeout=_QUERY_TIMEOUT_SECONDS, command_timeout=_QUERY_TIMEOUT_SECONDS)
+    try:
+        clone_failed = asyncio.Event()
+        await connection.add_listener(CHECKSUM_ERROR_CHANNEL, lambda *_: clone_failed.set())
+        initial_count = await connection.fetchval(_FAILURE_COUNT_QUERY)
+        while status.role == "primary":
+            if clone_failed.is_set() or await connection.fetchval(_FAILURE_COUNT_QUERY) > initial_count:
+                return True
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+        return False
+    finally:
+        connection.terminate()
+
+
+async def _request_switchover(config: NodeConfig, session: aiohttp.ClientSession) -> None:
+    """It names no candidate: the other nodes would defer to one that has left the sync key meanwhile."""
+    url, body = f"https://{config.member.patroni_address}/switchover", {"leader": config.member.name}
+    async with asyncio.timeout(_SWITCHOVER_TIMEOUT_SECONDS), session.post(url, json=body) as response:
+        logger.warning("switchover requested", extra={"response": await response.text()})
