@@ -17,6 +17,6 @@ records that no primary of its cluster has sent, which the election's proof excl
 
 **Cost.** One more step. Nothing detects that an operator has left it out.
 
-The tester's reading led to three more changes, none reproduced: `pg_upgrade` needs a new archive too, the replay removes a
+The tester's reading led to three more changes: `pg_upgrade` needs a new archive too, the replay removes a
 standby's `standby.signal`, and the conversion of a dump no longer exits with 0 after a failure.
-`test_conversion_of_a_damaged_dump_fails` covers the last.
+`test_conversion_of_a_damaged_dump_fails` covers the last, and `test_replay_of_a_backup_with_standby_signal_ends` the second.

@@ -161,6 +161,19 @@ async def test_wal_archive_is_replayed_up_to_the_target(start_cluster: ClusterFa
     await assert_wallet_is_usable(cluster, 863)
 
 
+async def test_replay_of_a_backup_with_standby_signal_ends(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    """A standby's backup has that file, with which the server would wait for more WAL at the end of the archive."""
+    cluster = await start_archiving_cluster(start_cluster, work_directory)
+    (work_directory / "backup/standby.signal").touch()
+    await wait_for_archiver(cluster, work_directory)
+    variables = {"ARCHIVE": str(work_directory / "archive"), "COMMANDS": read_commands("Restore from a WAL archive")}
+    commands = """trap 'pg_ctl stop --pgdata replayed || true' EXIT; timeout 90 bash -ec "$COMMANDS" """
+
+    await run_commands(commands, cluster.ledger_nodes[0].data_directory / "servers", work_directory, **variables)
+
+    assert "archive recovery complete" in (work_directory / "replay.log").read_text()
+
+
 async def test_wal_archive_is_usable_after_the_restore_of_a_base_backup(
     start_cluster: ClusterFactory, work_directory: Path
 ) -> None:
