@@ -8,6 +8,7 @@
 
 **Fix.** They ask the ledger, with the new operation `GetRevocations`. Nothing else was tried.
 
-**Test.** `test_router_never_issues_what_it_has_just_revoked`.
+**Test.** `test_router_never_issues_what_it_has_just_revoked`. It can pass without the fix for keys, so
+`test_revoked_key_is_not_issued_before_the_router_receives_the_revocation` forces that order.
 
 **Cost.** One more ledger call for each request; not measured. `POST /volunteers` gets 503 during a ledger outage.
