@@ -10,17 +10,21 @@ worker earned 100 credits.
 **Cause.** The fix of [lifecycle-2](lifecycle-2-ended-stream-loses-its-pay.md) ordered the revocation and the end only
 by the ledger's clock.
 
-**Fix.** END also records whether the leader knew the payee to be revoked, which needs no clock. The times now decide
-only for a revocation that the leader had not received at the end. A step of the date can still misjudge that one: it
-pays a revocation of the last half second, or withholds the pay of a delayed settlement.
+**Fix.** END records whether the leader knew the payee to be revoked, which needs no clock. Monotonic clocks order the
+other revocations (`ledger/clocks.py`). A revocation stores a reading of its service's clock, and END an interval on the
+clock that its leader read last. The settling process converts that interval to the clock of each service that it has
+reached, so the order survives a restart or failover of the ledger.
 
-**Rejected options.** A clock that never goes back would keep one wrong date for ever. A tester (a model) answered that a
-second clock, which only orders events, has no such problem. It needs a column and a protocol field, would still need the date
-after a failover of the ledger, and has not been built.
+**Rejected options.** A date that never goes back would keep one wrong date for ever. One stored ordering clock needs the
+date to count a downtime, and would then carry its error to streams that end later.
 
-**Test.** `test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back`.
+**Test.** `test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back`,
+`test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date`,
+`test_step_of_the_date_does_not_reorder_a_revocation_and_an_end` and `tests/simulation/test_ledger_date_steps.py`.
 
-**Cost.** One more byte in END.
+**Cost.** 30 more bytes in END, 29 for each clock in a settlement, 20 in each ledger response, and two columns in schema 5.
 
-The expected failure in `tests/known_issues/test_ledger_issues.py` shows what remains:
-`test_history_8_stream_that_ended_before_a_revocation_is_paid_after_a_clock_step`.
+**What remains.** The dates still decide if the settling process has not read both clocks, as when the routers and the
+ledger's service all restart between the end and the settlement. They also decide within the interval, whose width is the
+ledger's latency plus 0.2% of the time without a response. The expected failure
+`test_history_8_ended_stream_is_paid_after_a_full_restart_with_an_earlier_date` shows the first case.

@@ -19,7 +19,7 @@ a critical record, and routers raise a counter that has a critical alert. This a
 and an earlier backup. A node logs a warning when it creates a ledger.
 
 Each router process also writes the sum to its file `ledger-progress` every 5 s, so it notices a ledger that was replaced
-while it was down.
+while it was down. Commit markers have since [replaced the sum](primaries-2-deposit-hides-rollback.md).
 
 ## Other attempts and options
 

@@ -1,5 +1,6 @@
-"""Routers report a ledger that comes back empty, and only such a one."""
+"""Routers report a ledger that comes back empty or restored, and only such a one."""
 
+from nobleflow.protocol.ledger import Deposit
 from nobleflow.router.ledger_progress import read_progress
 from tests.integration.probe import ProbeFactory
 from tests.support import wait_until
@@ -34,3 +35,24 @@ async def test_routers_that_restart_with_the_ledger_report_an_empty_one(start_pr
         await cluster.restart(router)
 
     await wait_until(lambda: all(MESSAGE in router.read_log() for router in cluster.routers))
+
+
+async def test_restarted_routers_report_a_rollback_after_a_larger_deposit(start_cluster):
+    cluster = await start_cluster()
+    ledger, [ledger_node] = cluster.ledger_client, cluster.ledger_nodes
+    await cluster.create_wallet(100, "alice")
+    await cluster.save_snapshot(ledger_node)
+    await ledger.execute(Deposit("alice", "lost", 500), timeout_seconds=60)
+    progress = dict(ledger.commit_counts)
+    paths = [router.data_directory / "process-0" / "ledger-progress" for router in cluster.routers]
+    await wait_until(lambda: all(read_progress(path) == progress for path in paths), timeout_seconds=60)
+
+    await cluster.kill(cluster.routers)
+    await cluster.restart(ledger_node, disk="snapshot")
+    wallet = await ledger.execute(Deposit("alice", "new", 6000), timeout_seconds=60)
+    assert wallet.balance == 6100
+    for router in cluster.routers:
+        await cluster.restart(router)
+    await cluster.wait_until_ready()
+
+    assert all(MESSAGE in router.read_log() for router in cluster.routers)

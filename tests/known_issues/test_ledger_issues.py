@@ -6,29 +6,19 @@ import pytest
 
 from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
-from nobleflow.protocol.ledger import Revocations, RevokeWorker
+from nobleflow.protocol.ledger import Revocations
+from tests.integration.test_billing import MAX_TOKENS, proxy  # noqa: F401
+from tests.integration.test_wrong_clocks import settle_after_revocation
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.unit.router.test_revocation_sync import Router
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-8: dates order a revocation and a stream's end")
-def test_history_8_stream_that_ended_before_a_revocation_is_paid_after_a_clock_step():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-8: no process has read both monotonic clocks")
+async def test_history_8_ended_stream_is_paid_after_a_full_restart_with_an_earlier_date(start_probe, proxy):  # noqa: F811
     with check_setup():
-        cluster = SimulatedCluster().start(worker_count=1)
-        ledger, [worker] = cluster.ledger, cluster.workers
-        client = cluster.open_stream(answer_length=100, max_tokens=100)
-        cluster.run_until(lambda: client.token_ids)
-        ledger.outage_started_at = cluster.events.now
-        cluster.run_until(lambda: client.is_finished)
-        cluster.advance_time(5)
-        ledger.unix_offset_seconds = -90
-        ledger.state.receipt_time = ledger.get_unix_time()
-        ledger.apply_operation(RevokeWorker(worker.worker_id))
-        ledger.outage_started_at = None
-        cluster.run_until(lambda: ledger.get_record(client.receipt).charged == 100)
+        paid_amount = await settle_after_revocation(start_probe, proxy, restarts_routers=True)
 
-    assert ledger.get_record(client.receipt).paid == 100
+    assert paid_amount == MAX_TOKENS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="failover-5: a full restart may promote a node of 0.3.0")

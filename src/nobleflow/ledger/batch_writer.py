@@ -10,8 +10,10 @@ from nobleflow.ledger.storage import ALL_SHARDS, LedgerStorage
 from nobleflow.ledger.transactions import LocalWriter
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.protocol.ledger import (
+    CommitMarker,
     CountDeletions,
     FindFinishedReceipts,
+    GetCommitCounts,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
@@ -28,21 +30,23 @@ MIN_OPERATIONS_PER_TRANSACTION = 128
 
 class BatchWriter:
     def __init__(self, storage: LedgerStorage, writer_processes: Sequence[WriterProcess] = ()) -> None:
-        self._storage = storage
         self._local_writer = LocalWriter(storage)
         self._writer_processes = writer_processes
         self.totals = Totals()
         """As of the last commit."""
+        self.marker = CommitMarker(b"", 0)
+        """Of the last commit that stored a row."""
 
     async def open(self) -> None:
         """Call it again after an error of `commit_batch`. A writer process connects only when a batch needs it."""
         for process in self._writer_processes:
             process.expire_connection()
-        await self._storage.open()
+        await self._local_writer.open()
 
     async def commit_batch(self, operations: list[TransactionOperation]) -> list[Result]:
         """Return the results in order. After StorageUnavailableError, any of the operations may have committed."""
-        if not operations:  # A probe of another service must not make the active one repeat its transaction.
+        # A probe of another service must not make the active one repeat its transaction.
+        if all(type(operation) is GetCommitCounts for operation in operations):
             return await self._commit_transaction(self._local_writer, operations, ())
         transaction_count = min(len(self._writer_processes) + 1, len(operations) // MIN_OPERATIONS_PER_TRANSACTION)
         if transaction_count < 2:
@@ -77,7 +81,7 @@ class BatchWriter:
         self, writer: LocalWriter | WriterProcess, operations: list[TransactionOperation], shards: Sequence[int]
     ) -> list[Result]:
         commit = await writer.commit_transaction(operations, shards)
-        self.totals = commit.totals or self.totals
+        self.totals, self.marker = commit.totals or self.totals, commit.marker or self.marker
         return commit.results
 
 

@@ -10,16 +10,20 @@ import msgspec
 from msgspec.structs import replace
 
 from nobleflow.ledger.call_queue import Call, CallQueue, Lane
+from nobleflow.ledger.clocks import ServiceClocks
 from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_UNIX_SECONDS,
+    ClockInterval,
+    CommitCounts,
     CountResult,
     CreateWallets,
     DeletionList,
     DeletionOperation,
     FindFinishedReceipts,
     FinishedReceipts,
+    GetCommitCounts,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
@@ -58,12 +62,14 @@ LINK_TIMEOUT_SECONDS = 6.0
 BULK_TIMEOUT_SECONDS = 60.0
 REFUSAL_RETRY_SECONDS = 10.0
 SCAN_RETRY_SECONDS = 0.25
+MAX_WRITER_COUNT = 16
+"""Of `LedgerClient.commit_counts`. A service has up to five writers."""
 
 logger = logging.getLogger(__name__)
 
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_response = msgspec.msgpack.Decoder(LedgerResponse).decode
-_PROBE = LedgerRequest(0, [])
+_PROBE_REQUEST_ID = 0
 
 
 class LedgerError(Exception):
@@ -105,8 +111,9 @@ class LedgerClient:
         self._waiting_since: float | None = time.monotonic()
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
-        self.progress = 0
-        """The highest that the ledger has reported since its last rollback."""
+        self.clocks = ServiceClocks()
+        self.commit_counts: dict[bytes, int] = {}
+        """By writer id, oldest first: the commit markers that the ledger has reported since its last rollback."""
         self.rollback_count = 0
         self._revocation_sequence = 0
         self._is_listing_revocations = False
@@ -167,6 +174,9 @@ class LedgerClient:
         unix_time = time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds
         return min(unix_time, MAX_UNIX_SECONDS)
 
+    def get_clock_interval(self) -> ClockInterval:
+        return self.clocks.get_interval(time.monotonic())
+
     def get_outage_seconds(self) -> float:
         waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
         return waiting_seconds if self._active_endpoint is None or waiting_seconds > SILENCE_TIMEOUT_SECONDS else 0.0
@@ -223,17 +233,21 @@ class LedgerClient:
         if is_preferred or outage_seconds > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
             logger.info("ledger service selected", extra={"address": endpoint.address})
             self._queue.requeue_calls()
+            for call in self._queue.settlements.unsent_calls:
+                if call.encode_payload:
+                    call.payload = msgspec.Raw(call.encode_payload())
             self._active_endpoint, self._active_probe_seconds = endpoint, probe_seconds
             self._waiting_since = None
             self._flush_calls(needs_heartbeat=True)
 
-    def check_progress(self, progress: int | None, earlier_progress: int) -> None:
+    def check_commit_counts(self, expected_counts: dict[bytes, int], stored_counts: list[int]) -> None:
         """Compare the response to a probe with what this client knew when it sent the probe."""
-        if progress is not None and progress < min(earlier_progress, self.progress):
-            fields = {"progress": progress, "earlier_progress": earlier_progress}
-            logger.critical("ledger was replaced by an empty or earlier one", extra=fields)
-            self.progress = progress
-            self.rollback_count += 1
+        for (writer_id, expected_count), commit_count in zip(expected_counts.items(), stored_counts, strict=True):
+            if commit_count < expected_count and writer_id in self.commit_counts:
+                fields = {"writer_id": writer_id.hex(), "commit_count": commit_count, "expected_count": expected_count}
+                logger.critical("ledger was replaced by an empty or earlier one", extra=fields)
+                self.commit_counts.clear()
+                self.rollback_count += 1
 
     def handle_failure(self, endpoint: "_Endpoint") -> None:
         if endpoint is self._active_endpoint:
@@ -263,9 +277,14 @@ class LedgerClient:
         calls = self._queue.complete_request(response.request_id, time.monotonic())
         if calls is None:
             return
-        self.progress = max(self.progress, response.progress or 0)
+        if response.writer_id:
+            known_count = self.commit_counts.pop(response.writer_id, 0)
+            self.commit_counts[response.writer_id] = max(known_count, response.commit_count)
+            if len(self.commit_counts) > MAX_WRITER_COUNT:
+                del self.commit_counts[next(iter(self.commit_counts))]
         if response.receipt_time and sent_at is not None:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
+            self.clocks.record_reading(response.clock_reading, sent_at, time.monotonic())
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
         if self._on_revocations and response.revocation_sequence > self._revocation_sequence:
             self._list_revocations(self._on_revocations)
@@ -304,7 +323,21 @@ class LedgerClient:
             else:
                 callback(result)
 
-        self._submit(self._queue.settlements, operation, receive_result)
+        call = self._submit(self._queue.settlements, operation, receive_result)
+        if type(operation) is Settle and operation.end_intervals and call.payload:
+            self._add_end_intervals(call, operation)
+
+    def _add_end_intervals(self, call: Call, operation: Settle) -> None:
+        """Express the end on the clock of each service that may record a revocation before the settlement."""
+        interval = operation.end_intervals[0]
+        if (local_interval := self.clocks.convert_to_local(interval)) is None:
+            return
+
+        def encode_payload() -> bytes:
+            intervals = self.clocks.list_intervals(interval, local_interval)
+            return _encode_message(replace(operation, end_intervals=intervals))
+
+        call.payload, call.encode_payload = msgspec.Raw(encode_payload()), encode_payload
 
     def _repeat_scan(self, scan: Call) -> None:
         scan.requeue()
@@ -367,7 +400,7 @@ class _Endpoint:
         self._link: Link | None = None
         self._connect_task: asyncio.Task[None] | None = None
         self._probe_time: float | None = None
-        self._progress_at_probe = 0
+        self._counts_at_probe: dict[bytes, int] = {}
 
     def send_request(self, request: LedgerRequest) -> None:
         assert self._link is not None, f"address={self.address} has no link"
@@ -378,8 +411,9 @@ class _Endpoint:
             if self._connect_task is None or self._connect_task.done():
                 self._connect_task = asyncio.create_task(self._connect())
         elif self._probe_time is None:
-            self._probe_time, self._progress_at_probe = time.monotonic(), self._client.progress
-            self.send_request(_PROBE)
+            self._probe_time, self._counts_at_probe = time.monotonic(), dict(self._client.commit_counts)
+            payload = msgspec.Raw(_encode_message(GetCommitCounts(list(self._counts_at_probe))))
+            self.send_request(LedgerRequest(_PROBE_REQUEST_ID, [payload] if self._counts_at_probe else []))
         else:
             self.check_link_timeout(time.monotonic() - self._probe_time)
 
@@ -402,15 +436,17 @@ class _Endpoint:
             if self._link:
                 self._link.abort(reason)
             return
-        is_probe = response.request_id == _PROBE.request_id
+        is_probe = response.request_id == _PROBE_REQUEST_ID
         probe_seconds = 0.0
         if is_probe and self._probe_time is not None:
+            self._client.clocks.record_reading(response.clock_reading, self._probe_time, time.monotonic())
             probe_seconds, self._probe_time = time.monotonic() - self._probe_time, None
         self.status = "not active" if response.results is None else "no answer"
         if response.results is None:
             self._client.handle_refusal(self, response.request_id)
         elif is_probe:
-            self._client.check_progress(response.progress, self._progress_at_probe)
+            if response.results and isinstance(result := response.results[0], CommitCounts):
+                self._client.check_commit_counts(self._counts_at_probe, result.counts)
             self._client.handle_probe_success(self, probe_seconds)
         else:
             self._client.handle_results(response, response.results)

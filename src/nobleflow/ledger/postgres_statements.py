@@ -13,6 +13,7 @@ from nobleflow.ledger.revocation_rules import get_reissue_range, load_reissues
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
+    RevocationTime,
     StateKeys,
     Totals,
     Wallet,
@@ -30,6 +31,7 @@ from nobleflow.ledger.storage import (
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     UPDATE_WITHDRAWALS,
+    UPDATE_WRITER,
     WALLET_COLUMNS,
     Query,
     Row,
@@ -123,7 +125,7 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
             ) AS found"""
     if keys.revocation_subjects:
         subjects = parameters.add_value(list(keys.revocation_subjects), "text[]")
-        selections["revocations"] = f"SELECT ROW(subject, revoked_at) FROM revocations WHERE subject = ANY({subjects})"
+        selections["revocations"] = f"SELECT ROW(revocations.*) FROM revocations WHERE subject = ANY({subjects})"
     if keys.revocation_cursors:
         cursors = parameters.add_value(list(keys.revocation_cursors), "int8[]")
         selections["revocation_log"] = f"""
@@ -145,6 +147,9 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
             SELECT ROW(found.*) FROM {ranges} AS key (low, high), LATERAL (
                 SELECT * FROM fences WHERE subject BETWEEN low AND high OFFSET 0
             ) AS found"""
+    if keys.writer_ids:
+        writer_ids = parameters.add_value(list(keys.writer_ids), "bytea[]")
+        selections["writers"] = f"SELECT ROW(writers.*) FROM writers WHERE writer_id = ANY({writer_ids})"
     arrays = ", ".join(f"ARRAY({sql}) AS {name}" for name, sql in selections.items())
     return Query(f"{prefix}SELECT {arrays}", tuple(parameters))
 
@@ -162,10 +167,11 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
         handoff_counts={row[0]: row[2] for row in arrays.get("earnings", ())},
         withdrawals={row[0]: Withdrawals(*row) for row in arrays.get("withdrawals", ())},
         transfers={row[:3]: row[3] for row in arrays.get("transfers", ())},
-        revocation_subjects=dict(arrays.get("revocations", ())),
+        revocation_subjects={row[1]: RevocationTime(*row[2:]) for row in arrays.get("revocations", ())},
         revocation_log=dict(arrays.get("revocation_log", ())),
         fences=dict(arrays.get("fences", ())) | dict(arrays.get("fence_ranges", ())),
         partitions=dict(arrays["partitions"]),
+        commit_counts=dict(arrays.get("writers", ())),
     )
     load_reissues(state, arrays.get("reissues", ()))
     return Snapshot(state, totals, list(versions), merge_bounds[0])
@@ -173,10 +179,11 @@ def parse_snapshot(arrays: Mapping[str, list[Any]]) -> Snapshot:
 
 def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: int) -> Query:
     """Return a statement that writes WAL even without changes, and sets `totals.version` to NULL on a conflict."""
-    if not shards:
-        return Query(WRITE_WAL)
-    parameters = _Parameters()
     totals, changes = snapshot.state.totals, snapshot.state.changes
+    if not shards:
+        marker = changes.commit_marker
+        return Query(f"INSERT INTO writers VALUES ($1, $2) {UPDATE_WRITER}", marker) if marker else Query(WRITE_WAL)
+    parameters = _Parameters()
     insertions = []
 
     def add_insertion(table: str, rows: Sequence[Row], conflict_clause: str = "") -> None:
@@ -202,6 +209,8 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     add_insertion("withdrawals", list(map(astuple, changes.withdrawals.values())), UPDATE_WITHDRAWALS)
     add_insertion("revocations", changes.revocations)
     add_insertion("fences", list(changes.fences.items()), UPDATE_FENCE)
+    if changes.commit_marker:
+        add_insertion("writers", [changes.commit_marker], UPDATE_WRITER)
     if changes.transfers:
         transfers = parameters.add_rows(changes.transfers, ("text", "text", "text", "int8"))
         insertions.append(f"INSERT INTO {TRANSFERS_TARGET} SELECT * FROM {transfers}")

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from nobleflow.ledger.state import LedgerState, StateKeys
+from nobleflow.ledger.state import LedgerState, RevocationTime, StateKeys
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
@@ -14,6 +14,7 @@ from nobleflow.protocol.ledger import (
     ReissueCredential,
     RetireSecret,
     Revocations,
+    Settle,
 )
 
 
@@ -40,10 +41,10 @@ def format_segment_subject(segment_id_or_receipt: bytes) -> str:
 def revoke_subject(state: LedgerState, subject: str) -> CountResult:
     if subject in state.revocation_subjects:
         return CountResult(0)
-    state.revocation_subjects[subject] = state.receipt_time
+    revocation_time = state.revocation_subjects[subject] = RevocationTime(state.receipt_time, *state.clock_reading)
     state.totals.revocation_count += 1
     state.revocation_log[state.totals.revocation_count] = subject
-    state.changes.revocations.append((state.totals.revocation_count, subject, state.receipt_time))
+    state.changes.revocations.append((state.totals.revocation_count, subject, *revocation_time))
     return CountResult(1)
 
 
@@ -63,8 +64,8 @@ def get_reissue_range(worker_id: str) -> tuple[str, str]:
 
 def load_reissues(state: LedgerState, rows: Iterable[Sequence[Any]]) -> None:
     """`rows` are those of the table `revocations`."""
-    for _, subject, revoked_at in sorted(map(tuple, rows)):
-        state.revocation_subjects[subject] = revoked_at
+    for _, subject, *time_columns in sorted(map(tuple, rows)):
+        state.revocation_subjects[subject] = RevocationTime(*time_columns)
         _, worker_id, credential_id = subject.split(":")
         state.reissues.setdefault(worker_id, []).append(credential_id)
 
@@ -74,16 +75,20 @@ def collect_credential_keys(keys: StateKeys, worker_id: str) -> None:
     keys.reissue_worker_ids.add(worker_id)
 
 
-def is_credential_revoked(
-    state: LedgerState, worker_id: str, credential_id: str | None, ended_at: float | None
-) -> bool:
-    """Return whether it was revoked by `ended_at`, or at all if that is None."""
+def list_revocation_times(state: LedgerState, worker_id: str, credential_id: str | None) -> list[RevocationTime]:
+    """Return when the worker was revoked, and when its credential was replaced."""
     subjects, reissued_ids = [format_worker_subject(worker_id)], state.reissues.get(worker_id, ())
     for replaced_id, successor_id in itertools.pairwise(["", *reissued_ids]):
         if replaced_id == credential_id:
             subjects.append(format_reissue_subject(ReissueCredential(worker_id, successor_id)))
-    times = [state.revocation_subjects[subject] for subject in subjects if subject in state.revocation_subjects]
-    return any(ended_at is None or revoked_at <= ended_at for revoked_at in times)
+    return [state.revocation_subjects[subject] for subject in subjects if subject in state.revocation_subjects]
+
+
+def is_before_end(revocation: RevocationTime, operation: Settle) -> bool:
+    for end in operation.end_intervals:
+        if end.clock_id == revocation.clock_id and not end.min_seconds <= revocation.clock_seconds <= end.max_seconds:
+            return revocation.clock_seconds < end.min_seconds
+    return operation.ended_at is None or revocation.revoked_at <= operation.ended_at
 
 
 def find_revocations(state: LedgerState, operation: GetRevocations) -> Revocations:

@@ -25,7 +25,8 @@ from nobleflow.ledger.revocation_rules import (
     format_secret_subject,
     format_segment_subject,
     format_worker_subject,
-    is_credential_revoked,
+    is_before_end,
+    list_revocation_times,
     list_revocations,
     reissue_credential,
     revoke_subject,
@@ -43,6 +44,7 @@ from nobleflow.ledger.transfer_rules import (
 )
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
+    CommitCounts,
     CountDeletions,
     CountResult,
     CreateWallets,
@@ -52,6 +54,7 @@ from nobleflow.protocol.ledger import (
     FindFinishedReceipts,
     FindIdempotencyKey,
     FinishedReceipts,
+    GetCommitCounts,
     GetReceipts,
     GetRevocations,
     GetWallets,
@@ -113,6 +116,8 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.worker_ids.update(operation.worker_ids)
             case Deposit() | Refund() | RefundReceipt() | WithdrawEarnings() | SetConcurrencyLimit() | RevokeKey():
                 _collect_fenced_keys(keys, operation)
+            case GetCommitCounts():
+                keys.writer_ids.update(operation.writer_ids)
             case GetRevocations():
                 keys.revocation_subjects.update(format_key_subject(*key) for key in operation.keys)
                 for worker_id in operation.worker_ids:
@@ -167,6 +172,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return create_wallets(state, operation)
         case Deposit() | Refund() | RefundReceipt() | WithdrawEarnings() | SetConcurrencyLimit() | RevokeKey():
             return apply_unless_fenced(state, operation, _apply_fenced_operation)
+        case GetCommitCounts():
+            return CommitCounts([state.commit_counts.get(writer_id, 0) for writer_id in operation.writer_ids])
         case GetRevocations():
             return find_revocations(state, operation)
         case ListRevocations():
@@ -339,17 +346,16 @@ def _settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     charged, worker_id, paid = operation.token_count, operation.worker_id, operation.worker_token_count
     if record is None or not record.is_accepted or operation.wallet_id not in (record.wallet_id, None):
         return SettleResult("conflict")
-    is_withheld = worker_id is not None and is_credential_revoked(
-        state, worker_id, operation.credential_id, operation.ended_at
-    )
+    revocations = [] if worker_id is None else list_revocation_times(state, worker_id, operation.credential_id)
     if record.state == "settled":
-        if is_withheld and (record.charged, record.worker_id) == (charged, None):
+        # The first decision holds, because a repeat may have other `end_intervals`.
+        if revocations and (record.charged, record.worker_id) == (charged, None):
             return SettleResult("settled", is_payment_withheld=True)
         is_repeat = (record.charged, record.worker_id, record.paid) == (charged, worker_id, paid)
         return SettleResult("settled" if is_repeat else "conflict")
     if not paid <= charged <= record.reserved or (paid and worker_id is None):
         return SettleResult("conflict")
-    if is_withheld:
+    if is_withheld := any(is_before_end(revocation, operation) for revocation in revocations):
         worker_id, paid = None, 0
     _close_reservation(state, record, charged, worker_id, paid)
     record.end_reason = operation.end_reason

@@ -16,10 +16,10 @@ import msgspec
 
 from nobleflow.ledger.activity import ServiceActivity, report_activity
 from nobleflow.ledger.batch_writer import BatchWriter
+from nobleflow.ledger.clocks import read_process_clock
 from nobleflow.ledger.expiry_rules import compute_receipt_time
 from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention, merge_old_partitions
 from nobleflow.ledger.scans import Scanner
-from nobleflow.ledger.state import Totals
 from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
@@ -260,12 +260,12 @@ class LedgerService:
         for request in requests:
             self._requests.popleft()
             request_results = [item if isinstance(item, OperationError) else next(results) for item in request.items]
-            request.session.send_response(request.request_id, request_results, self._writer.totals)
+            request.session.send_response(request.request_id, request_results, self._writer)
         return len(operations)
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
         try:
-            session.send_response(request_id, [await self._scanner.run_scan(operation)], self._writer.totals)
+            session.send_response(request_id, [await self._scanner.run_scan(operation)], self._writer)
         except StorageUnavailableError as error:
             logger.warning("scan failed", extra={"operation": type(operation).__name__, "reason": str(error)})
             session.send_response(request_id, None)
@@ -292,11 +292,11 @@ class _Session:
         for task in self.scan_tasks:
             task.cancel()
 
-    def send_response(self, request_id: int, results: list[Result] | None, totals: Totals | None = None) -> None:
+    def send_response(self, request_id: int, results: list[Result] | None, writer: BatchWriter | None = None) -> None:
         response = LedgerResponse(request_id, results)
-        if totals:
-            response.revocation_sequence = totals.revocation_count
-            counters = totals.deposits, totals.operator_revenue, totals.revocation_count, totals.running_seconds
-            response.progress = sum(counters)
-            response.receipt_time = compute_receipt_time(totals, time.time())
+        if writer:
+            response.revocation_sequence = writer.totals.revocation_count
+            response.receipt_time = compute_receipt_time(writer.totals, time.time())
+            response.writer_id, response.commit_count = writer.marker
+            response.clock_reading = read_process_clock()
         self.link.send_frame(_encode_response(response))

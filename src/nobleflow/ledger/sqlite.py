@@ -13,6 +13,7 @@ from nobleflow.ledger.revocation_rules import get_reissue_range, load_reissues
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
+    RevocationTime,
     StateKeys,
     Totals,
     Wallet,
@@ -32,6 +33,7 @@ from nobleflow.ledger.storage import (
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     UPDATE_WITHDRAWALS,
+    UPDATE_WRITER,
     WALLET_COLUMNS,
     ConstraintError,
     OutcomeT,
@@ -184,7 +186,7 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
     ):
         state.transfers[account_id, kind, transfer_id] = amount
     for row in find_rows("SELECT * FROM revocations WHERE subject = ?", zip(keys.revocation_subjects)):
-        state.revocation_subjects[row[1]] = row[2]
+        state.revocation_subjects[row[1]] = RevocationTime(*row[2:])
     page_sql = f"SELECT * FROM revocations WHERE sequence > ? ORDER BY sequence LIMIT {MAX_BULK_ITEMS}"
     state.revocation_log = {row[0]: row[1] for row in find_rows(page_sql, zip(keys.revocation_cursors))}
     reissue_ranges = map(get_reissue_range, keys.reissue_worker_ids)
@@ -193,6 +195,9 @@ def _load_state(connection: sqlite3.Connection, keys: StateKeys) -> LedgerState:
         state.fences[subject] = next_attempt
     for subject, next_attempt in find_rows("SELECT * FROM fences WHERE subject BETWEEN ? AND ?", keys.fence_ranges):
         state.fences[subject] = next_attempt
+    state.commit_counts = {
+        row[0]: row[1] for row in find_rows("SELECT * FROM writers WHERE writer_id = ?", zip(keys.writer_ids))
+    }
     return state
 
 
@@ -213,3 +218,5 @@ def _store_changes(connection: sqlite3.Connection, state: LedgerState) -> None:
     insert_rows(TRANSFERS_TARGET, changes.transfers)
     insert_rows("revocations", changes.revocations)
     insert_rows("fences", list(changes.fences.items()), UPDATE_FENCE)
+    if changes.commit_marker:
+        insert_rows("writers", [changes.commit_marker], UPDATE_WRITER)

@@ -1,11 +1,11 @@
 """The rows that the rules read and change. Each class lists the columns of its table, in order."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from nobleflow.protocol.ledger import ReserveStatus, TransferKind
+from nobleflow.protocol.ledger import ClockReading, CommitMarker, ReserveStatus, TransferKind
 
 PARTITION_SECONDS = 3600
 
@@ -66,6 +66,14 @@ class Withdrawals(Struct, gc=False):
     clawed_back: int = 0
 
 
+class RevocationTime(NamedTuple):
+    """The last columns of `revocations`: the transaction's `receipt_time` and `clock_reading`."""
+
+    revoked_at: float
+    clock_id: bytes
+    clock_seconds: float
+
+
 @dataclass(slots=True)
 class StateKeys:
     """The rows that a batch may read. A storage also loads the wallet of every receipt that it finds."""
@@ -86,6 +94,7 @@ class StateKeys:
     """Workers whose reissues are all needed."""
     revocation_cursors: set[int] = field(default_factory=set)
     """Sequences after which MAX_BULK_ITEMS revocations are needed."""
+    writer_ids: set[bytes] = field(default_factory=set)
 
 
 @dataclass(slots=True)
@@ -102,9 +111,10 @@ class StateChanges:
     """Increments too."""
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: list[tuple[str, TransferKind, str, int]] = field(default_factory=list)
-    revocations: list[tuple[int, str, float]] = field(default_factory=list)
+    revocations: list[tuple[int, str, float, bytes, float]] = field(default_factory=list)
     fences: dict[str, int] = field(default_factory=dict)
     partitions: dict[int, int] = field(default_factory=dict)
+    commit_marker: CommitMarker | None = None
 
     def list_worker_increments(self) -> list[tuple[str, int, int]]:
         """Return the worker id, the payment and the handoff count. They are sorted, so two services cannot deadlock."""
@@ -127,8 +137,7 @@ class LedgerState:
     handoff_counts: dict[str, int] = field(default_factory=dict)
     withdrawals: dict[str, Withdrawals] = field(default_factory=dict)
     transfers: dict[TransferKey, int] = field(default_factory=dict)
-    revocation_subjects: dict[str, float] = field(default_factory=dict)
-    """With the `receipt_time` of each revocation."""
+    revocation_subjects: dict[str, RevocationTime] = field(default_factory=dict)
     revocation_log: dict[int, str] = field(default_factory=dict)
     """By sequence, the subject."""
     reissues: dict[str, list[str]] = field(default_factory=dict)
@@ -137,8 +146,11 @@ class LedgerState:
     """By subject, the next attempt. See fence_rules.py."""
     partitions: dict[int, int] = field(default_factory=dict)
     """By the time of each recent partition, the running time at its last new receipt."""
+    commit_counts: dict[bytes, int] = field(default_factory=dict)
+    """By writer id."""
     receipt_time: float = 0.0
-    """Of this transaction."""
+    clock_reading: ClockReading = field(default=ClockReading(b"", 0.0))
+    """Both are the time of this transaction."""
     changes: StateChanges = field(default_factory=StateChanges)
 
 

@@ -32,6 +32,7 @@ ADD_EARNINGS = (
     " handoff_count = earnings.handoff_count + excluded.handoff_count"
 )
 UPDATE_FENCE = "ON CONFLICT (subject) DO UPDATE SET next_attempt = excluded.next_attempt"
+UPDATE_WRITER = "ON CONFLICT (writer_id) DO UPDATE SET commit_count = excluded.commit_count"
 RECENT_PARTITIONS = f"partitions WHERE written_at > (SELECT max(running_seconds) FROM totals) - {KEY_RETENTION_SECONDS}"
 MAX_LIST_DELAY_SECONDS = 120
 """From a segment's time to the `list_time` of its receipts in `all_receipts`. A segment accepts streams for 60 s."""
@@ -77,7 +78,8 @@ class LedgerStorage(Protocol):
         """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
 
         With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue, and with
-        none, nothing. Calls on one storage must not overlap. Those on two storages conflict only if they share a shard.
+        none, only its commit marker. Calls on one storage must not overlap. Those on two storages conflict only if
+        they share a shard.
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:

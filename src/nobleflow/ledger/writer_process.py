@@ -108,7 +108,7 @@ async def _serve_transactions(storage: PostgresStorage, channel: socket.socket) 
         outcome: Commit | str
         try:
             if needs_connection:
-                await storage.open()
+                await writer.open()
             outcome = await writer.commit_transaction(operations, shards)
         except StorageUnavailableError as error:
             outcome = str(error)

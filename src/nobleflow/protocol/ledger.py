@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable
-from typing import Annotated, Generic, Literal, Protocol, TypeVar
+from typing import Annotated, Generic, Literal, NamedTuple, Protocol, TypeVar
 
 from msgspec import Meta, Raw, Struct
 
@@ -42,6 +42,31 @@ ResultT = TypeVar("ResultT", covariant=True)
 
 class LedgerMessage(Struct, array_like=True, gc=False):
     pass
+
+
+class ClockReading(NamedTuple):
+    """A time on the monotonic clock of one process. See ledger/clocks.py."""
+
+    clock_id: bytes
+    seconds: float
+
+
+class ClockInterval(LedgerMessage):
+    """The bounds of an event's time on such a clock."""
+
+    clock_id: bytes
+    min_seconds: float
+    max_seconds: float
+
+
+class CommitMarker(NamedTuple):
+    """Identifies a commit. A ledger that stores a lower count for `writer_id` has lost it.
+
+    Each connection to the database has a new random id, so no activity after a restore raises an earlier count.
+    """
+
+    writer_id: bytes
+    commit_count: int
 
 
 class Operation(LedgerMessage, Generic[ResultT]):
@@ -135,6 +160,8 @@ class Settle(Operation[SettleResult], tag="settle"):
     """With which `worker_id` got its last epoch, if that is known."""
     ended_at: float | None = None
     """Unix seconds on the ledger's clock, if known. A later revocation leaves the payment as it is."""
+    end_intervals: tuple[ClockInterval, ...] = ()
+    """The same time on monotonic clocks. `ended_at` decides only if these do not order the end and a revocation."""
 
 
 class WalletInfo(LedgerMessage, tag="wallet"):
@@ -435,6 +462,16 @@ class ReleaseReceipt(Operation[CountResult], tag="release_receipt"):
     wallet_id: Identifier
 
 
+class CommitCounts(LedgerMessage, tag="commit_counts"):
+    counts: list[int]
+
+
+class GetCommitCounts(Operation[CommitCounts], tag="get_commit_counts"):
+    """Answered in the order of `writer_ids`, with 0 for an unknown writer."""
+
+    writer_ids: Annotated[list[bytes], Meta(max_length=MAX_BULK_ITEMS)]
+
+
 class AuditReport(LedgerMessage, tag="audit_report"):
     deposits: int
     balances: int
@@ -469,6 +506,7 @@ TransactionOperation = (
     | GetReceipts
     | FindFinishedReceipts
     | GetWorkerAccounts
+    | GetCommitCounts
     | GetRevocations
     | ListRevocations
     | FencedOperation
@@ -490,6 +528,7 @@ Result = (
     | WalletInfo
     | WalletList
     | CountResult
+    | CommitCounts
     | DeletionList
     | ReceiptList
     | FinishedReceipts
@@ -521,8 +560,10 @@ class LedgerResponse(LedgerMessage):
     """The number of revocations so far, which tells a client when to send `ListRevocations`."""
     receipt_time: float = 0.0
     """Unix seconds for new receipts."""
-    progress: int | None = None
-    """A sum of totals that never fall, by which a client notices an empty or earlier ledger."""
+    commit_count: int = 0
+    writer_id: bytes = b""
+    """These two are the `CommitMarker` of the last change, by which a client notices an empty or earlier ledger."""
+    clock_reading: ClockReading | None = None
 
 
 ReservationOperation = Reserve | FindIdempotencyKey | WithdrawReservation
@@ -552,6 +593,9 @@ class LedgerPort(Protocol):
 
     def get_receipt_time(self) -> float:
         """Return Unix seconds on the ledger's clock, or on the local one until the ledger has answered."""
+
+    def get_clock_interval(self) -> ClockInterval:
+        """Return the present time for `Settle.end_intervals`."""
 
     def get_free_window(self) -> int:
         """Return how many more reservations, key lookups and wallet reads can be sent before one is answered."""

@@ -133,7 +133,7 @@ class RouterProcess:
             self._confirm_revocations,
         )
         self._progress_file = directory / "ledger-progress"
-        self._ledger.progress = read_progress(self._progress_file)
+        self._ledger.commit_counts = read_progress(self._progress_file)
         self._driver = Driver(
             config=config,
             info=self._info,

@@ -268,9 +268,9 @@ class StreamLeader:
         ended_at = ledger.get_receipt_time() + ledger.get_latency_seconds()  # That clock lags by up to this.
         # A revocation that this process knows has preceded the end, whatever the ledger's clock has done since.
         revoked_epoch = self.state.epoch if self.state.assignments and self._is_payee_revoked() else 0
-        self._segment.append_record(
-            End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested, revoked_epoch)
-        )
+        end = End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested, revoked_epoch)
+        end.end_interval = ledger.get_clock_interval()
+        self._segment.append_record(end)
 
     def _is_payee_revoked(self) -> bool:
         """One valid secret suffices, so the order of the reports from a worker's connections does not matter."""
@@ -295,7 +295,7 @@ class StreamLeader:
             withdrawal = WithdrawReservation(self.receipt, self.request.wallet_id)
             self._context.ledger.reserve(withdrawal, self._receive_settle_result)
             return
-        operation = build_settlement(self.state.build_summary(), self.state.ended_at)
+        operation = build_settlement(self.state.build_summary(), self.state.ended_at, self.state.end_interval)
         self._paid_amount = None if operation.worker_id is None else operation.worker_token_count
         self._context.ledger.settle(operation, self._receive_settle_result)
 

@@ -4,6 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.dataplane.batches import RunBatch
+from nobleflow.protocol.ledger import ClockInterval
 from nobleflow.protocol.streams import DoneReason, InterruptionReason, NewStream
 
 
@@ -104,6 +105,8 @@ class End(StreamRecord, tag=6):
     is_requested: bool = False
     revoked_epoch: int = 0
     """An epoch whose credential the leader knew to be revoked. If it is the last one, nobody is paid."""
+    end_interval: ClockInterval | None = None
+    """`ended_at` on a monotonic clock."""
 
 
 class Settled(StreamRecord, tag=7):

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
+from nobleflow.protocol.ledger import ClockInterval
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.records import (
     Accept,
@@ -76,6 +77,7 @@ class StreamState:
         "accepted_at",
         "assignments",
         "end",
+        "end_interval",
         "ended_at",
         "epoch",
         "epoch_known_at",
@@ -111,6 +113,7 @@ class StreamState:
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
         self.ended_at: float | None = None
+        self.end_interval: ClockInterval | None = None
         self.is_payee_revoked = False
         self.listener: StreamListener | None = None
 
@@ -188,7 +191,7 @@ class StreamState:
             if record.reason not in ("stop", "length") and self.awaits_acknowledgement:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
-            log.epoch, self.ended_at = ENDED_EPOCH, record.ended_at
+            log.epoch, self.ended_at, self.end_interval = ENDED_EPOCH, record.ended_at, record.end_interval
             self.is_payee_revoked = record.revoked_epoch == self.epoch > 0
             self.end = StreamEnd(
                 record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn, record.is_requested

@@ -1,5 +1,6 @@
 """The ledger decides, in the settlement's own transaction, whether the payee was revoked before the end."""
 
+import asyncio
 import time
 
 import pytest
@@ -71,3 +72,20 @@ async def test_lookup_returns_only_the_revocations_of_its_keys_and_workers(ledge
         await ledger.execute(operation)
     revocations = await ledger.execute(GetRevocations([("alice", "a"), ("alice", "c")], ["a", "worker", "c"]))
     assert revocations == Revocations(6, [("alice", "a")], ["a"], [("worker", "z"), ("worker", "a")])
+
+
+@pytest.mark.parametrize("step_seconds", [-90, 90])
+@pytest.mark.parametrize("revocation", [RevokeWorker("worker"), REISSUES[0]])
+async def test_step_of_the_date_does_not_reorder_a_revocation_and_an_end(ledger, revocation, step_seconds):
+    async def end_stream():
+        await ledger.execute(reserve := build_reserve())
+        ended_at, interval = time.time() + step_seconds, ledger.get_clock_interval()
+        await asyncio.sleep(interval.max_seconds - interval.min_seconds)
+        return Settle(reserve.receipt, 8, "worker", 5, credential_id="", ended_at=ended_at, end_intervals=(interval,))
+
+    earlier_settle = await end_stream()
+    await ledger.execute(revocation)
+    for settle, is_withheld in ((earlier_settle, False), (await end_stream(), True)):
+        assert await ledger.execute(settle) == SettleResult("settled", is_withheld)
+        settle.end_intervals = ()
+        assert await ledger.execute(settle) == SettleResult("settled", is_withheld)

@@ -1,0 +1,51 @@
+"""A client reports the loss of any change that it has seen, whatever the restored ledger has committed since."""
+
+import pytest
+
+from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.sqlite import DATABASE_FILE_NAME
+from nobleflow.localcluster.system import run_program
+from nobleflow.protocol.ledger import Deposit, GetWallets, Refund, SetConcurrencyLimit, Settle, WithdrawEarnings
+from tests.integration.ledger.support import LINK_OPTIONS, Client, Database, build_reserve, run_ledger, run_service
+
+
+async def copy_database(database):
+    """Copy it while its service runs."""
+    if database.dsn is None:
+        (directory := database.directory / "backup").mkdir()
+        await database.run_sql(f"VACUUM INTO '{directory / DATABASE_FILE_NAME}'")
+        return Database(directory)
+    await database.run_sql(f"CREATE DATABASE {database.dsn.rpartition('/')[2]}_backup")
+    dsn, dump_file = f"{database.dsn}_backup", database.directory / "ledger.dump"
+    await run_program(find_postgres_directory() / "pg_dump", "--format=custom", f"--file={dump_file}", database.dsn)
+    await run_program(find_postgres_directory() / "pg_restore", f"--dbname={dsn}", dump_file)
+    return Database(database.directory, dsn)
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected_rollback_count"),
+    [
+        pytest.param(Deposit("alice", "lost", 5), 1, id="deposit"),
+        pytest.param(Refund("alice", "lost", 5), 1, id="refund"),
+        pytest.param(WithdrawEarnings("payout", "worker", "lost", 5), 1, id="payout"),
+        pytest.param(SetConcurrencyLimit("alice", 5), 1, id="limit"),
+        pytest.param(GetWallets(["alice"]), 0, id="read"),
+    ],
+)
+async def test_lost_change_is_reported(database, allocate_port, operation, expected_rollback_count):
+    port, reserve = allocate_port(), build_reserve()
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        async with run_service(database.create_storage(), port):
+            await client.create_wallets(["alice"], 100)
+            await client.execute(reserve)
+            await client.execute(Settle(reserve.receipt, 8, "worker", 8))
+            backup = await copy_database(database)
+            await client.execute(operation)
+        async with run_ledger(backup.create_storage(), allocate_port()) as other_client:
+            for index in range(5):
+                await other_client.execute(Deposit("alice", f"new-{index}", 1000))
+
+        async with run_service(backup.create_storage(), port):
+            await client.get_wallets(["alice"])
+
+    assert client.rollback_count == expected_rollback_count
