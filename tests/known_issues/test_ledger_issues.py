@@ -7,6 +7,7 @@ import pytest
 from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
 from nobleflow.protocol.ledger import Revocations
+from tests.integration.conftest import start_probe  # noqa: F401
 from tests.integration.test_billing import MAX_TOKENS, proxy  # noqa: F401
 from tests.integration.test_wrong_clocks import settle_after_revocation
 from tests.known_issues.setup_checks import check_setup
