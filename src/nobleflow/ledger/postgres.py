@@ -14,9 +14,8 @@ import asyncpg
 
 from nobleflow.ledger.expiry_rules import get_key_range
 from nobleflow.ledger.postgres_partitions import (
-    LOCK_TABLE_LAYOUT,
-    build_create_statement,
-    build_drop_statement,
+    build_delete_partition_statement,
+    build_store_partition_statement,
     has_merge_backlog,
     merge_oldest_tables,
 )
@@ -27,10 +26,9 @@ from nobleflow.ledger.postgres_statements import (
     build_store_query,
     parse_snapshot,
 )
-from nobleflow.ledger.state import LedgerState, StateKeys, get_partition_range
+from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.ledger.storage import (
     ALL_SHARDS,
-    ARCHIVE_STATEMENTS,
     ConstraintError,
     OutcomeT,
     Query,
@@ -42,6 +40,7 @@ from nobleflow.ledger.storage import (
 from nobleflow.network.errors import ConfigError
 
 CONNECT_TIMEOUT_SECONDS = 2.0
+"""For each of the four steps of `open`."""
 TRANSACTION_TIMEOUT_SECONDS = 5.0
 MAX_SCAN_CONNECTIONS = 4
 """Three for reports and one for retention."""
@@ -93,13 +92,16 @@ class PostgresStorage:
             if self._writer is None:
                 self._writer, self._connected_at = await _connect_writer(self._dsn), time.monotonic()
             connection = self._writer
+        async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
             if await connection.fetchval("SELECT pg_is_in_recovery()"):
                 raise StandbyError("the database is a standby")
+        async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
             has_migrations = await has_pending_migrations(connection)
         # Unlike a transaction of the service, a migration may take long.
         async with _translate_errors(None, self.close):
             if has_migrations:
                 await _apply_migrations(connection)
+        async with _translate_errors(CONNECT_TIMEOUT_SECONDS, self.close):
             await self._select_plan_mode(connection)
             self._scan_pool = await asyncpg.create_pool(
                 self._dsn,
@@ -137,12 +139,8 @@ class PostgresStorage:
         return results
 
     async def delete_partition(self, partition_time: int) -> None:
-        async with self._acquire_scan_connection() as connection, _open_transaction(connection):
-            await connection.execute(LOCK_TABLE_LAYOUT)
-            if await connection.fetch("DELETE FROM partitions WHERE partition_time = $1 RETURNING 1", partition_time):
-                for sql in (*ARCHIVE_STATEMENTS, "DELETE FROM merged_receipts WHERE receipt >= $1 AND receipt < $2"):
-                    await connection.execute(sql, *get_partition_range(partition_time))
-                await connection.execute(build_drop_statement(partition_time))
+        async with self._acquire_scan_connection() as connection:
+            await _execute_transaction(connection, build_delete_partition_statement(partition_time))
 
     async def merge_partitions(self) -> None:
         """It has its own connection, so that it also advances while the writer fails for too many tables."""
@@ -229,6 +227,15 @@ async def _open_transaction(connection: asyncpg.Connection, begin: str = "BEGIN"
         raise
 
 
+async def _execute_transaction(connection: asyncpg.Connection, statements: str) -> None:
+    """`statements` has no parameters, so it is not prepared.
+
+    During that round trip the backend is active, and no timeout would free the locks of a paused service.
+    """
+    async with _open_transaction(connection):
+        await connection.execute(statements)
+
+
 async def has_pending_migrations(connection: asyncpg.Connection) -> bool:
     """Raise ConfigError if the schema is that of a later release."""
     return bool(read_migrations("postgres", await _read_schema_version(connection)))
@@ -241,14 +248,15 @@ async def _read_schema_version(connection: asyncpg.Connection) -> int:
 
 
 async def _apply_migrations(connection: asyncpg.Connection) -> None:
+    lock = f"SELECT pg_advisory_xact_lock({_MIGRATION_LOCK_ID})"
+    create_table = "CREATE TABLE IF NOT EXISTS schema_versions (version integer PRIMARY KEY, applied_at timestamptz)"
+    await _execute_transaction(connection, f"{lock}; {create_table}")
+    await _read_schema_version(connection)  # Prepares its statements while no lock is held.
     async with _open_transaction(connection):
-        await connection.execute(
-            f"""SELECT pg_advisory_xact_lock({_MIGRATION_LOCK_ID});
-                CREATE TABLE IF NOT EXISTS schema_versions (version integer PRIMARY KEY, applied_at timestamptz)"""
-        )
+        await connection.execute(lock)
         for version, script in read_migrations("postgres", await _read_schema_version(connection)):
             await connection.execute(script)
-            await connection.execute("INSERT INTO schema_versions VALUES ($1, now())", version)
+            await connection.execute(f"INSERT INTO schema_versions VALUES ({version:d}, now())")
 
 
 async def _store_changes(
@@ -256,7 +264,8 @@ async def _store_changes(
 ) -> bool:
     """Return False, having changed nothing, if another service has committed in one of `shards` since `snapshot`."""
     for partition_time, written_at in snapshot.state.changes.partitions.items():
-        await _store_partition(connection, partition_time, written_at)
+        # It commits before the receipts, so that parallel writers hold no lock on the partition's row.
+        await _execute_transaction(connection, build_store_partition_statement(partition_time, written_at))
     try:
         await _commit_statement(connection, build_store_query(snapshot, shards, writer_index))
     except asyncpg.NotNullViolationError as error:
@@ -264,14 +273,3 @@ async def _store_changes(
             return False
         raise
     return True
-
-
-async def _store_partition(connection: asyncpg.Connection, partition_time: int, written_at: int) -> None:
-    """Commit before the receipts, so that parallel writers hold no lock on the partition's row."""
-    async with _open_transaction(connection):
-        if await connection.fetch(
-            "INSERT INTO partitions VALUES ($1) ON CONFLICT DO NOTHING RETURNING 1", partition_time
-        ):
-            await connection.execute(build_create_statement(partition_time))
-        sql = "UPDATE partitions SET written_at = $2 WHERE partition_time = $1 AND written_at < $2"
-        await connection.execute(sql, partition_time, written_at)

@@ -11,6 +11,7 @@ from datetime import UTC, datetime
 import asyncpg
 
 from nobleflow.ledger.state import get_partition_range
+from nobleflow.ledger.storage import ARCHIVE_STATEMENTS
 
 MAX_HOURLY_TABLES = 8 * 24
 """More than the default retention period has, so that its receipts are dropped without having been moved."""
@@ -38,6 +39,27 @@ def build_drop_statement(*partition_times: int) -> str:
     """While the DROP waits for an audit or a backup, the writer waits for the DROP. So it gives up early."""
     names = ", ".join(map(_format_table_name, partition_times))
     return f"SET LOCAL lock_timeout = '100ms'; DROP TABLE IF EXISTS {names}"
+
+
+def build_store_partition_statement(partition_time: int, written_at: int) -> str:
+    return f"""DO $$ BEGIN
+        INSERT INTO partitions VALUES ({partition_time:d}) ON CONFLICT DO NOTHING;
+        IF FOUND THEN {build_create_statement(partition_time)}; END IF;
+        UPDATE partitions SET written_at = {written_at:d}
+        WHERE partition_time = {partition_time:d} AND written_at < {written_at:d};
+    END $$"""
+
+
+def build_delete_partition_statement(partition_time: int) -> str:
+    start, end = map(_quote_bytes, get_partition_range(partition_time))
+    statements = "; ".join((*ARCHIVE_STATEMENTS, "DELETE FROM merged_receipts WHERE receipt >= $1 AND receipt < $2"))
+    return f"""{LOCK_TABLE_LAYOUT}; DO $$ BEGIN
+        DELETE FROM partitions WHERE partition_time = {partition_time:d};
+        IF FOUND THEN
+            {statements.replace("$1", start).replace("$2", end)};
+            {build_drop_statement(partition_time)};
+        END IF;
+    END $$"""
 
 
 async def has_merge_backlog(connection: asyncpg.Connection) -> bool:

@@ -49,7 +49,7 @@ IDLE_PROMOTION_POLL_SECONDS = 1.0
 """Until a client asks this standby, which it does only while it searches for the active service."""
 RECONNECT_INTERVAL_SECONDS = 0.25
 MAX_CONNECT_SECONDS = 2.5
-"""A storage that takes longer to open is applying migrations, because all its other steps time out earlier."""
+"""A storage that takes longer to open counts as applying migrations, because each other step times out earlier."""
 
 logger = logging.getLogger(__name__)
 

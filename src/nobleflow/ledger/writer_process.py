@@ -26,7 +26,7 @@ WRITER_PROCESS_COUNT = 4
 PING_INTERVAL_SECONDS = 1.0
 _HEADER_BYTES = 4
 _RESPONSE_TIMEOUT_SECONDS = 2 * (CONNECT_TIMEOUT_SECONDS + TRANSACTION_TIMEOUT_SECONDS)
-"""Twice the timeouts of the child, so only a stopped child exceeds it."""
+"""More than the sum of the child's timeouts, so only a stopped child exceeds it."""
 
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_transaction = msgspec.msgpack.Decoder(tuple[list[TransactionOperation], list[int], bool] | None).decode
