@@ -19,9 +19,9 @@ handshake, and is still trusted if the one in use is. Files that change during t
 
 ## Other attempts and options
 
-Requiring a known authority would refuse valid renewals: a ledger service has no `tls_ca_file`, and clients may trust an
-authority that the router does not know. So a ledger service cannot notice a certificate from the wrong private
-authority. A process that starts has no earlier certificate, and serves what the files hold.
+Requiring a known authority would refuse valid renewals: clients may trust an authority that the router does not know. A
+ledger service knew none until [runbook-2](runbook-2-ledger-installs-untrusted-certificate.md).
+A process that starts has no earlier certificate, and serves what the files hold.
 
 ## Test
 

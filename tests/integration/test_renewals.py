@@ -1,5 +1,6 @@
 """Secrets and certificates change while the cluster runs, as docs/runbook.md describes, and the fleet stays."""
 
+import re
 import shutil
 import signal
 import ssl
@@ -125,3 +126,24 @@ async def test_certificates_of_a_new_authority_need_no_restart(start_probe: Prob
     await probe.cancel_stream(stream)
     assert stream.failures == []
     await probe.verify_streams(stream)
+
+
+async def test_ledger_service_refuses_a_renewal_of_an_unknown_authority(
+    start_probe: ProbeFactory, tmp_path: Path, monkeypatch
+) -> None:
+    cluster = (await start_probe(tls=True, worker_count=1)).cluster
+    [ledger] = cluster.ledger_nodes
+    unit = (Path(__file__).parents[2] / "deploy/nobleflow-ledger.service").read_text()
+    [variable] = re.findall(r"^Environment=(\w+)=/etc/nobleflow/ca.pem$", unit, re.MULTILINE)
+    monkeypatch.setenv(variable, str(get_path_option(cluster.routers[0], "--tls-ca-file")))
+    await cluster.restart(ledger)
+    await cluster.wait_until_ready()
+    cert_file = get_path_option(ledger, "--tls-cert-file")
+    expiry_time = read_expiry_time(cert_file)
+
+    certificates = CertificateAuthority(tmp_path / "unknown").issue_certificate("node", "IP:127.0.0.1")
+    shutil.copy(certificates.cert_file, cert_file)
+    shutil.copy(certificates.key_file, get_path_option(ledger, "--tls-key-file"))
+
+    await wait_until(lambda: "is not trusted" in ledger.read_log())
+    assert await fetch_expiry_time(ledger.address, cluster.tls_context) == expiry_time

@@ -8,9 +8,12 @@ from pathlib import Path
 
 import openai
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from nobleflow.protocol.identifiers import parse_receipt
 from tests.integration.clocks import set_clock_offset
+from tests.integration.commands import run_json_command
 from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Response, build_done, build_refusal
 from tests.support import wait_until
 
@@ -134,3 +137,46 @@ async def test_runbook_erases_a_wallet(start_probe: ProbeFactory) -> None:
     for _ in range(2):
         assert await run_erasure_commands(probe, probe.cluster.router_urls[1]) == 0
     await wait_until(lambda: not list_files_with_text(probe, "password"), 60, interval_seconds=0.5)
+
+
+async def test_erasure_commands_repeat_each_request_after_a_503(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1)
+    await store_response(probe, "a stored password")
+    methods = []
+
+    async def refuse_first_attempt(request):
+        methods.append(request.method)
+        return web.json_response({}, status=503 if methods.count(request.method) == 1 else 200)
+
+    async with RawTestServer(refuse_first_attempt) as server:
+        assert await run_erasure_commands(probe, f"http://{server.host}:{server.port}") == 0
+    assert methods == ["GET", "GET", "DELETE", "DELETE"]
+
+
+async def test_drain_of_forgotten_routers_lets_their_responses_be_deleted(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1, router_options={"member_retention_seconds": 5})
+    cluster = probe.cluster
+    stream = await probe.start_stream(ENDLESS, router=cluster.routers[0])
+    for router in cluster.routers[1:]:
+        await cluster.add_router()
+        await cluster.kill([router])
+
+        async def is_replaced_and_forgotten(router=router) -> bool:
+            status = await probe.get_document("/admin/status", token=cluster.admin_token)
+            totals, router_ids = status["totals"], [item["router_id"] for item in status["routers"]]
+            if router.node_id in router_ids or totals["repairing_segment_count"]:
+                return False
+            return router.node_id not in (await probe.inspect_stream(stream.receipt))["replica_router_ids"]
+
+        await wait_until(is_replaced_and_forgotten, 90, interval_seconds=0.5)
+    await probe.cancel_stream(stream)
+
+    async with openai.AsyncOpenAI(base_url=f"{cluster.routers[0].url}/v1", api_key=probe.wallet.api_key) as client:
+        with pytest.raises(openai.InternalServerError):
+            await client.responses.delete(stream.receipt)
+        for router_id in ("router-1", "router-2"):
+            await run_json_command(cluster, "drain", router_id, "--force")
+        with contextlib.suppress(openai.NotFoundError):
+            await client.responses.delete(stream.receipt)
+        with pytest.raises(openai.NotFoundError):
+            await client.responses.retrieve(stream.receipt)

@@ -64,7 +64,10 @@ async def test_page_attributes_each_part_to_its_worker_through_faults(cluster: L
     assert page["charge"] == "Charged 400 credits of 400 reserved"
 
 
-async def test_conversation_and_answer_survive_reload_and_navigation(cluster: LocalCluster, wallet: Wallet) -> None:
+async def test_conversation_and_answer_survive_reload_and_navigation(start_cluster: ClusterFactory) -> None:
+    """One answer must still be open after four page loads."""
+    cluster = await start_cluster(worker_count=3, worker_options={"decode_tokens_per_second": 8})
+    wallet = await cluster.create_wallet(BALANCE)
     turns = await run_page(cluster, "reload", api_key=wallet.api_key)
     assert [turn["question"] for turn in turns] == ["one", "two", "three", "four"]
     await assert_turns_match_cluster(cluster, turns, wallet)

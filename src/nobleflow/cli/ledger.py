@@ -18,6 +18,7 @@ from nobleflow.cli.common import (
     ExitCode,
     ForceOption,
     JsonOption,
+    TlsCaFileOption,
     TlsCertFileOption,
     TlsKeyFileOption,
     print_error,
@@ -72,6 +73,7 @@ def run_service(
     export_dir: ExportDirOption = None,
     tls_cert_file: TlsCertFileOption = None,
     tls_key_file: TlsKeyFileOption = None,
+    tls_ca_file: TlsCaFileOption = None,
     allow_plaintext: AllowPlaintextOption = False,
     activity_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
     accepted_files_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
@@ -86,7 +88,7 @@ def run_service(
     else:
         raise ConfigError("give exactly one of --data-dir (SQLite) and --dsn (PostgreSQL)")
     retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
-    tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, accepted_files_descriptor)
+    tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, tls_ca_file, accepted_files_descriptor)
     require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)
     options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
     address = format_address(host, port)
@@ -158,7 +160,7 @@ def release_receipt(
 
 
 def _load_certificate(
-    cert_file: Path | None, key_file: Path | None, descriptor: int | None
+    cert_file: Path | None, key_file: Path | None, ca_file: Path | None, descriptor: int | None
 ) -> tuple[ssl.SSLContext | None, list[Callable[[], Awaitable[None]]]]:
     """Return the context and its reloaders. `descriptor` is that of the supervising node's AcceptedFiles."""
     if not (cert_file and key_file):
@@ -168,7 +170,7 @@ def _load_certificate(
     with accepted_files.open_copies() as copy_paths:
         context = create_server_context(*(copy_paths.get(file, file) for file in files))
         assert context is not None
-        installer = CertificateInstaller(context, *files, copy_paths=copy_paths)
+        installer = CertificateInstaller(context, *files, ca_file, copy_paths)
     if not copy_paths:
         accept_initial_files(files, accepted_files)
     return context, [partial(watch_certificates, files, installer.load_files, accepted_files)]

@@ -24,7 +24,14 @@ from nobleflow.journal.erasures import CopyTrust, Erasures, build_bitmap
 from nobleflow.journal.messages import ErasureQuery, ErasureReply, SegmentDeleted
 from nobleflow.journal.replica import Replica
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers, get_segment_members
+from nobleflow.protocol.identifiers import (
+    MAX_PROCESSES_PER_ROUTER,
+    ProcessId,
+    SegmentId,
+    build_process_id,
+    count_routers,
+    get_segment_members,
+)
 
 QUERY_INTERVAL_SECONDS = 0.25
 MIN_STALL_SECONDS = 2.0
@@ -103,6 +110,12 @@ class ErasureRecovery:
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
         silent_ids = self._list_silent_holders(segment_id).difference(self._store.catalog.retired_ids)
         return count_routers(silent_ids.intersection(get_segment_members(segment_id))) <= 1
+
+    def retire_holders(self, router_id: str) -> list[ProcessId]:
+        """Mark the router's silent holders as removed by an operator, and return them."""
+        process_ids = [build_process_id(router_id, index) for index in range(MAX_PROCESSES_PER_ROUTER)]
+        self._review_silent_holders(process_ids)
+        return [key for key in self._store.catalog.retired_ids if key in process_ids]
 
     def accept_copy(self, segment_id: SegmentId) -> None:
         """Wait for no further holder."""

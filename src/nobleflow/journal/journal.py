@@ -289,6 +289,9 @@ class Journal:
     def confirm_deletion(self, segment_id: SegmentId, item_index: int, callback: Callable[[], None]) -> None:
         self._eraser.confirm_deletion(segment_id, item_index, callback)
 
+    def retire_holders(self, router_id: str) -> list[ProcessId]:
+        return self._erasure_recovery.retire_holders(router_id)
+
     def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         return self._erasure_recovery.may_lack_deletions(segment_id, includes_retired=includes_retired)
 

@@ -68,5 +68,5 @@ def handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, An
         logger.debug("connection failed", extra={"reason": context.get("message", "")})
     elif "future" in context or "protocol" in context:
         logger.error("connection failed", exc_info=error, extra={"reason": context.get("message", "")})
-    else:
+    elif not loop.is_closed():  # uvloop completes pending name lookups while it closes, and their callbacks then fail.
         stop_process(error, context.get("message", ""))

@@ -29,6 +29,17 @@ class StartDrain(Struct, tag=True):
     """Drain the whole router of the receiver. Answered like GetStatus."""
 
 
+class RetireHolders(Struct, tag=True):
+    """Record that a router which gossip has forgotten is removed."""
+
+    router_id: str
+
+
+class RetiredHolders(Struct, tag=True):
+    process_ids: list[ProcessId]
+    """Those of the router's processes that the sender's segments name."""
+
+
 class InspectSegment(Struct, tag=True):
     segment_id: SegmentId
 
@@ -87,12 +98,13 @@ Request = (
     | ListWorkers
     | GetStatus
     | StartDrain
+    | RetireHolders
     | InspectSegment
     | ForceCloseSegment
     | GetInventory
     | StoreTombstones
 )
-Answer = RevocationPage | SecretVersions | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory
+Answer = RevocationPage | SecretVersions | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory | RetiredHolders
 
 
 class PeerCall(Struct, array_like=True, tag="call"):

@@ -53,6 +53,8 @@ from nobleflow.router.peer_calls import (
     ListWorkers,
     PullRevocations,
     Request,
+    RetiredHolders,
+    RetireHolders,
     StartDrain,
     StoreTombstones,
 )
@@ -368,6 +370,8 @@ class RouterProcess:
             self._core.force_close_segment(request.segment_id)
         if isinstance(request, ForceCloseSegment):
             journal.accept_copy(request.segment_id)
+        if isinstance(request, RetireHolders):
+            return RetiredHolders(journal.retire_holders(request.router_id))
         if isinstance(request, GetInventory):
             return describe_inventory(journal, request.serials)
         if isinstance(request, StoreTombstones):

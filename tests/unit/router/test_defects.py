@@ -51,3 +51,25 @@ asyncio.run(run_thread())
 """
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert result.returncode == os.EX_SOFTWARE and "defect" in result.stderr
+
+
+def test_name_lookup_that_ends_while_the_loop_closes_is_no_defect():
+    script = """
+import asyncio
+from nobleflow.network.event_loop import run_event_loop
+from nobleflow.router.defects import install_exception_handlers
+
+async def start_lookups():
+    loop = asyncio.get_running_loop()
+    install_exception_handlers(loop)
+
+    def start_lookup(_):
+        loop.getaddrinfo("localhost", 0).send(None).add_done_callback(start_lookup)
+
+    for _ in range(200):
+        start_lookup(None)
+
+run_event_loop(start_lookups())
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
