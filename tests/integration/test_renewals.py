@@ -129,13 +129,13 @@ async def test_certificates_of_a_new_authority_need_no_restart(start_probe: Prob
 
 
 async def test_ledger_service_refuses_a_renewal_of_an_unknown_authority(
-    start_probe: ProbeFactory, tmp_path: Path, monkeypatch
+    start_probe: ProbeFactory, tmp_path: Path
 ) -> None:
     cluster = (await start_probe(tls=True, worker_count=1)).cluster
     [ledger] = cluster.ledger_nodes
     unit = (Path(__file__).parents[2] / "deploy/nobleflow-ledger.service").read_text()
     [variable] = re.findall(r"^Environment=(\w+)=/etc/nobleflow/ca.pem$", unit, re.MULTILINE)
-    monkeypatch.setenv(variable, str(get_path_option(cluster.routers[0], "--tls-ca-file")))
+    ledger.command = ["env", f"{variable}={get_path_option(cluster.routers[0], '--tls-ca-file')}", *ledger.command]
     await cluster.restart(ledger)
     await cluster.wait_until_ready()
     cert_file = get_path_option(ledger, "--tls-cert-file")
