@@ -55,6 +55,10 @@ class FailedCalls {
     this.#entries.delete(entry);
     return entry;
   }
+
+  hasCall(entry) {
+    return this.#entries.has(entry);
+  }
 }
 
 /** One call of the client, as attempts on several routers. */
@@ -73,8 +77,8 @@ class Call {
   #describeIdentity;
   #ownsKey;
   #attemptCount = 0;
+  #finalErrorCount = 0;
   #closure = new AbortController();
-  #exitSignal = null;
   #isStreaming = false;
   #isFinished = false;
   #receipt = null;
@@ -91,14 +95,16 @@ class Call {
     this.#query = searchParams;
     this.#body = body || undefined;
     this.#fields = parseFields(body);
-    this.#init = init;
+    // With `redirect: "error"`, Node.js 20 ignores the signal once the garbage collector has run.
+    this.#init = { ...init, redirect: init.redirect === "error" ? "manual" : init.redirect };
     const retryCount = Number(request.headers.get("X-Stainless-Retry-Count"));
-    this.#describeIdentity = (increment) => `${retryCount + increment} ${request.url} ${request.headers.get("Authorization")} ${body}`;
+    const identityHeaders = ["Authorization", "Idempotency-Key"].map((name) => request.headers.get(name));
+    this.#describeIdentity = (increment) => `${retryCount + increment} ${request.url} ${identityHeaders} ${body}`;
     this.#headers = new Headers(request.headers);
     this.#headers.delete("Content-Length");
     this.#headers.set("Nobleflow-Resumable", "true");
     this.#ownsKey = request.method === "POST" && !request.headers.has("Idempotency-Key");
-    this.#cancelsOnClose = this.#ownsKey && !this.#fields?.background;
+    this.#cancelsOnClose = this.#ownsKey && this.#fields !== null && !this.#fields.background;
   }
 
   async getResponse() {
@@ -113,6 +119,8 @@ class Call {
       // The SDK's retries would otherwise multiply the retry timeout.
       if (earlierCall?.error) throw earlierCall.error;
       const response = await this.#readResponse();
+      // After an error status, the SDK's retry gets a new key.
+      if (!response.ok) this.#reportCloseByKey();
       if (!this.#isStreaming) return response;
       const events = this.#readEvents();
       const body = new ReadableStream({
@@ -126,9 +134,9 @@ class Call {
       return new Response(body, response);
     } catch (error) {
       const entry = { identity: this.#describeIdentity(1), key, error: signal?.aborted ? null : error };
-      this.#pool.failedCalls.addCall(entry, (isExiting) => this.#reportCloseByKey(true, isExiting));
+      this.#pool.failedCalls.addCall(entry, (isExiting) => this.#reportCloseByKey(isExiting));
       // An abort may be the SDK's timeout. After a failed attempt, its retry might not arrive before the cancellation.
-      if (signal?.aborted && this.#attemptCount === 1) this.#reportCloseByKey(false);
+      if (signal?.aborted && this.#attemptCount === 1) this.#sendRevocableReport(entry);
       throw error;
     } finally {
       if (!this.#isStreaming) this.#finish();
@@ -175,7 +183,9 @@ class Call {
     }
     this.#closure.signal.throwIfAborted();
     const url = `${routerUrl}${path}${this.#query.size ? "?" : ""}${this.#query}`;
-    return new Attempt(this.#pool, url, { ...this.#init, method, headers: this.#headers, body }, timeoutMs, this.#isStreaming);
+    const init = { ...this.#init, method, headers: this.#headers, body };
+    const countFinalError = () => this.#finalErrorCount++;
+    return new Attempt(this.#pool, url, init, timeoutMs, this.#isStreaming, countFinalError);
   };
 
   async *#readEvents() {
@@ -189,7 +199,7 @@ class Call {
         }
       }
     } finally {
-      this.#finish();
+      this.#finishAndReport();
     }
   }
 
@@ -235,51 +245,72 @@ class Call {
     this.#init.signal?.removeEventListener("abort", this.#close);
   }
 
-  /** Closing cancels a request only if it has no key, so the close of one whose key was added here is reported. */
   #close = async () => {
-    const needsCancellation = this.#cancelsOnClose && this.#receipt && !this.#isFinished;
-    this.#finish();
     this.#closure.abort(this.#init.signal?.reason);
     this.#reader.abort(this.#closure.signal.reason);
-    this.#headers.set("Nobleflow-Closed", "true");
-    if (needsCancellation) await this.#sendReport(`/v1/streams/${this.#receipt}/cancel`, this.#headers, this.#pool.retryTimeoutMs);
+    await this.#finishAndReport();
   };
 
-  /** A response may have been in flight. Without the attempt's number, the report lets a retry continue the stream. */
-  #reportCloseByKey(isFinal, isExiting = false) {
-    if (isExiting) this.#exitSignal = AbortSignal.timeout(EXIT_TIMEOUT_MS);
-    const headers = new Headers(this.#headers);
-    if (!isFinal) headers.delete("Nobleflow-Attempt");
-    if (this.#cancelsOnClose && this.#fields?.stream) this.#sendReport("/v1/streams/close", headers, isFinal ? this.#pool.retryTimeoutMs : 0);
+  /** A router takes the close of a stream with a key for a failure, so any end before the last event is reported. */
+  async #finishAndReport() {
+    const needsReport = this.#cancelsOnClose && this.#receipt && !this.#isFinished;
+    this.#finish();
+    this.#headers.set("Nobleflow-Closed", "true");
+    if (needsReport) await this.#sendReport(`/v1/streams/${this.#receipt}/cancel`);
   }
 
-  /** Tries each router once. If none answers, repeats that in the background for `timeoutMs`. */
-  async #sendReport(path, headers, timeoutMs, delayMs = REPORT_BACKOFF_MS) {
-    const deadline = performance.now() + timeoutMs;
-    const { urls, idleTimeoutMs, fetch } = this.#pool;
-    const completion = new AbortController();
-    const sendToRouter = async (routerUrl) => {
-      const controller = new AbortController();
-      const signals = [completion.signal, this.#exitSignal ?? AbortSignal.timeout(idleTimeoutMs)];
-      if (signals.some((signal) => signal.aborted)) return;
-      for (const signal of signals) signal.addEventListener("abort", () => controller.abort(), { signal: controller.signal });
-      const init = { ...this.#init, method: "POST", headers, body: null, signal: controller.signal };
-      const response = await fetch(`${routerUrl}${path}`, init).catch(() => null);
-      await response?.arrayBuffer().catch(() => null);
-      controller.abort(); // Removes the listeners.
-      if (response?.status < 500) completion.abort();
-    };
-    const attempts = [];
-    for (const routerUrl of new Set([this.#failover.routerUrl, ...urls])) {
-      let timer;
-      attempts.push(sendToRouter(routerUrl));
-      await Promise.race([attempts.at(-1), new Promise((resolve) => (timer = setTimeout(resolve, REPORT_HEDGE_MS)))]);
-      clearTimeout(timer);
+  /** Any attempt without a final error status may have started a stream. */
+  #reportCloseByKey(isExiting = false) {
+    if (this.#cancelsOnClose && this.#attemptCount > this.#finalErrorCount) this.#sendReport("/v1/streams/close", isExiting);
+  }
+
+  /**
+   * Without the attempt's number, the report lets a retry continue the stream within 2 s. A non-streaming retry
+   * needs WHOLE_ANSWER_HEDGE_MS to get past a silent router, so such a call sends only the final report.
+   */
+  async #sendRevocableReport(entry) {
+    if (!this.#cancelsOnClose || !this.#fields.stream) return;
+    const headers = new Headers(this.#headers);
+    headers.delete("Nobleflow-Attempt");
+    for (const url of this.#listReportUrls("/v1/streams/close")) {
+      if (!this.#pool.failedCalls.hasCall(entry)) return;
+      if (await this.#postReport(url, headers, AbortSignal.timeout(this.#pool.idleTimeoutMs))) return;
     }
-    await Promise.all(attempts);
-    if (completion.signal.aborted) return;
-    const remainingMs = deadline - performance.now() - delayMs;
-    if (remainingMs > 0) setTimeout(() => this.#sendReport(path, headers, remainingMs, delayMs + REPORT_BACKOFF_MS), delayMs).unref?.();
+  }
+
+  /** Tries each router once. If none answers, repeats that in the background until `deadline`, or once more at exit. */
+  async #sendReport(path, isExiting = false, deadline = performance.now() + this.#pool.retryTimeoutMs, delayMs = REPORT_BACKOFF_MS) {
+    const { urls, idleTimeoutMs } = this.#pool;
+    const isAnswered = await this.#sendReportRound(path, isExiting ? EXIT_TIMEOUT_MS : urls.length * REPORT_HEDGE_MS + idleTimeoutMs);
+    if (isAnswered || isExiting || performance.now() + delayMs >= deadline) return;
+    runAfterDelayOrAtExit((isLastRound) => this.#sendReport(path, isLastRound, deadline, delayMs + REPORT_BACKOFF_MS), delayMs);
+  }
+
+  /** Returns whether a router has answered. A slow request stays open beside the next router's. */
+  async #sendReportRound(path, timeoutMs) {
+    const [urls, controller, results] = [this.#listReportUrls(path), new AbortController(), []];
+    const timers = [setTimeout(() => controller.abort(), timeoutMs)];
+    for (const url of urls) {
+      if (controller.signal.aborted) break;
+      const result = this.#postReport(url, this.#headers, controller.signal);
+      results.push(result);
+      const delay = new Promise((resolve) => timers.push(setTimeout(resolve, REPORT_HEDGE_MS)));
+      await Promise.race([result.then((isAnswered) => isAnswered && controller.abort()), delay]);
+    }
+    const isAnswered = (await Promise.all(results)).includes(true);
+    timers.forEach((timer) => clearTimeout(timer));
+    return isAnswered;
+  }
+
+  #listReportUrls(path) {
+    return [...new Set([this.#failover.routerUrl, ...this.#pool.urls])].map((routerUrl) => `${routerUrl}${path}`);
+  }
+
+  /** Returns whether the router's answer is final. */
+  async #postReport(url, headers, signal) {
+    const response = await this.#pool.fetch(url, { ...this.#init, method: "POST", headers, body: null, signal }).catch(() => null);
+    response?.body?.cancel().catch(() => null);
+    return response !== null && response.status < 500 && response.status !== 429;
   }
 }
 
@@ -300,10 +331,8 @@ class Attempt {
     this.#controller.abort(reason);
   }
 
-  async *#readValues(pool, url, init, timeoutMs, isResuming) {
-    // With `redirect: "error"`, Node.js 20 ignores the signal once the garbage collector has run.
-    const redirect = init.redirect === "error" ? "manual" : init.redirect;
-    const request = pool.fetch(url, { ...init, signal: this.#controller.signal, redirect });
+  async *#readValues(pool, url, init, timeoutMs, isResuming, countFinalError) {
+    const request = pool.fetch(url, { ...init, signal: this.#controller.signal });
     const response = await this.#waitFor(request, timeoutMs);
     if (!isEventStream(response)) {
       const { status, headers } = response;
@@ -311,6 +340,7 @@ class Attempt {
       const isRetryable = (status >= 500 && headers.get("X-Should-Retry") !== "false") || (isResuming && status === 429);
       const message = `status=${status} with body=${body.slice(0, 400)}`;
       if (isRetryable) throw Object.assign(new TypeError(message), { retryableStatus: status });
+      if (status >= 400) countFinalError();
       const result = new Response(body || null, response);
       // The final 5xx of a whole answer is the stream's result, which every attempt would get.
       const isRefusal = status >= 400 && (status < 500 || timeoutMs !== null);

@@ -10,15 +10,14 @@ were charged. A few reads raised `another task is reading this stream`.
 ## Cause
 
 The loop's thread completed a read and advanced the offset while the caller's thread was leaving its wait. The next read
-did not wait for the cancelled one. Likewise, in Python and JavaScript, iterating after a cancelled or failed
-`read_text` skipped what that call had collected, and the blocking transport dropped an open response without closing
-it.
+did not wait for the cancelled one. The search for the same mistake found
+[closes-1](closes-1-python-read-text-skips-tokens.md), [closes-2](closes-2-javascript-read-text-skips-tokens.md) and
+[closes-3](closes-3-dropped-open-response.md).
 
 ## Fix
 
 A read has two steps: the loop fills the stream's buffer, and the caller takes from it as its last action. `next_offset`
-and `done` follow what was taken. A blocking read first waits for its interrupted predecessor. The transport closes a
-response that its caller did not get.
+and `done` follow what was taken. A blocking read first waits for its interrupted predecessor.
 
 ## Failed attempts and rejected options
 
@@ -30,9 +29,9 @@ script therefore no longer interrupts anything. With the unrestricted handler, t
 
 ## Test
 
-In `tests/unit/client/test_disconnection.py`: `test_interrupted_blocking_read_loses_no_token` and the four that follow
-it. One raises at every call in turn.
+In `tests/unit/client/test_disconnection.py`: `test_interrupted_blocking_read_loses_no_token` and
+`test_blocking_read_continues_after_an_interrupt_at_any_call`.
 
 ## Cost
 
-One deque operation per read. `next_offset` no longer advances during `read_text`.
+One deque operation per read.

@@ -14,7 +14,7 @@ import ssl
 import threading
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import cache, partial
 from typing import TypedDict, Unpack
 
@@ -43,12 +43,8 @@ _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _ReadResult = httpx2.Response | list[bytes] | None
 """First the response, then the events that each part of its body completes, and None at its end."""
 
-_report_tasks: set[asyncio.Task[None]] = set()
-"""The event loop keeps only weak references to its tasks."""
-_starting_calls: dict[asyncio.Future[None], asyncio.Task[object] | None] = {}
-"""Each future is done once its task's call has a response or a report."""
-_blocking_reports: dict[asyncio.Task[None], tuple[asyncio.Event, threading.Thread]] = {}
-"""The entries of `RouterTransport._close_reports` that belong to blocking calls, each with the caller's thread."""
+_close_reports: set["_CloseReport"] = set()
+"""The unfinished reports of all transports and event loops."""
 
 
 class TransportOptions(TypedDict, total=False):
@@ -81,9 +77,10 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         """The options are those of `nobleflow.client.AsyncClient`. The last two default to the environment's."""
         self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
         self._timed_out_calls = TimedOutCalls()
-        self._close_reports: dict[asyncio.Task[None], asyncio.Event] = {}
-        """Each task reports a call that ended without a response. Its event ends the wait for the SDK's retry."""
         self._streams: weakref.WeakKeyDictionary[_EventStream, asyncio.AbstractEventLoop] = weakref.WeakKeyDictionary()
+        """Every call, from before its first attempt."""
+        self._closed_clients: weakref.WeakSet[httpx2.AsyncClient] = weakref.WeakSet()
+        """Includes those that still send reports."""
         self._create_client = partial(
             httpx2.AsyncClient,
             verify=ssl_context or httpx2.create_ssl_context(),
@@ -131,11 +128,12 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         await self._close_client(self._async_client)
 
     async def _close_client(self, client: httpx2.AsyncClient) -> None:
+        self._closed_clients.add(client)
         try:
-            await _wait_for_cancelled_calls()
-            streams = [stream for stream, loop in self._streams.copy().items() if loop is asyncio.get_running_loop()]
-            closures = {asyncio.create_task(stream.aclose()): asyncio.Event() for stream in streams}
-            await _finish_reports(self._close_reports | closures)
+            for stream, loop in self._streams.copy().items():
+                if loop is asyncio.get_running_loop():
+                    stream.start_closing()
+            await _finish_reports([report for report in _close_reports.copy() if report.client is client])
         finally:
             await client.aclose()
 
@@ -143,28 +141,11 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         self, client: httpx2.AsyncClient, request: httpx2.Request, calling_thread: threading.Thread | None = None
     ) -> tuple[httpx2.Response, "_EventStream | None"]:
         call = OpenAiCall(self._pool, self._timed_out_calls, request)
-        events = _EventStream(client, call)
-        completion = asyncio.get_running_loop().create_future()
-        _starting_calls[completion] = asyncio.current_task()
-        try:
-            response = await events.read_response()
-        except (Exception, asyncio.CancelledError) as error:
-            if call.may_have_unknown_stream:
-                is_final = asyncio.Event()
-                if not isinstance(error, httpx2.TransportError):
-                    is_final.set()
-                task = asyncio.create_task(_report_close(client, call, is_final))
-                self._close_reports[task] = is_final
-                task.add_done_callback(self._close_reports.pop)
-                if calling_thread:
-                    _blocking_reports[task] = is_final, calling_thread
-                    task.add_done_callback(_blocking_reports.pop)
-            raise
-        finally:
-            del _starting_calls[completion]
-            completion.set_result(None)
-        if is_event_stream(response):
-            self._streams[events] = asyncio.get_running_loop()
+        if client in self._closed_clients:
+            raise call.build_final_error()
+        events = _EventStream(client, call, calling_thread)
+        self._streams[events] = asyncio.get_running_loop()
+        response = await events.read_response()
         return response, events if is_event_stream(response) else None
 
 
@@ -182,34 +163,29 @@ def _start_shared_thread(pid: int) -> LoopThread:
 
 def _finish_reports_at_exit(thread: LoopThread) -> None:
     """A thread that outlives the main one may still retry its call, so its report is not sent early."""
-
-    async def finish_reports() -> None:
-        await _wait_for_cancelled_calls()
-        running_threads = set(threading.enumerate()) - {threading.main_thread()}
-        entries = _blocking_reports.items()
-        await _finish_reports({task: event for task, (event, caller) in entries if caller not in running_threads})
-
-    thread.run_cleanup(finish_reports())
+    running_threads = set(threading.enumerate()) - {threading.main_thread()}
+    reports = [report for report in _close_reports.copy() if report.calling_thread not in {None, *running_threads}]
+    thread.run_cleanup(_finish_reports(reports))
 
 
-async def _wait_for_cancelled_calls() -> None:
-    """After KeyboardInterrupt, the cancelled call has yet to add its report."""
-    loop, calls = asyncio.get_running_loop(), _starting_calls.copy().items()
-    if futures := [future for future, task in calls if task and task.cancelling() and future.get_loop() is loop]:
-        await asyncio.wait(futures, timeout=_CLOSE_TIMEOUT_SECONDS)
-
-
-async def _finish_reports(reports: dict[asyncio.Task[None], asyncio.Event]) -> None:
+async def _finish_reports(reports: list["_CloseReport"]) -> None:
     """Send those of `reports` that belong to the running loop, without waiting for the SDK's retries."""
-    tasks = [task for task in reports if task.get_loop() is asyncio.get_running_loop()]
-    for task in tasks:
-        reports[task].set()
+    reports = [report for report in reports if report.task.get_loop() is asyncio.get_running_loop()]
+    for report in reports:
+        report.skip_delay()
     try:
-        if tasks:
-            await asyncio.wait(tasks, timeout=_CLOSE_TIMEOUT_SECONDS)
+        if reports:
+            await asyncio.wait([report.task for report in reports], timeout=_CLOSE_TIMEOUT_SECONDS)
     finally:
-        for task in tasks:
-            task.cancel()
+        for report in reports:
+            report.discard()
+
+
+def _report_dropped_stream(loop: asyncio.AbstractEventLoop, pid: int, create_report: "_ReportFactory") -> None:
+    """The garbage collector calls this in any thread, also in a forked process."""
+    if pid == os.getpid():
+        with contextlib.suppress(RuntimeError):  # `loop` is closed.
+            loop.call_soon_threadsafe(lambda: create_report().record_call_end())
 
 
 def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingEventStream | None") -> httpx2.Response:
@@ -227,62 +203,110 @@ async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, 
         raise httpx2.ConnectError("the connection was reset", request=request) from error
 
 
-async def _report_close(client: httpx2.AsyncClient, call: OpenAiCall, is_final: asyncio.Event) -> None:
-    requests: list[httpx2.Request] = []
+async def _send_report(client: httpx2.AsyncClient, request: httpx2.Request) -> bool:
+    """Return whether the router's answer is final or `client` is closed."""
+    if client.is_closed:
+        return True
     try:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_RETRY_WINDOW_SECONDS):
-                await is_final.wait()
-        requests += call.list_close_reports()
-        await _send_report(client, call, requests)
-    except asyncio.CancelledError:  # `asyncio.run` cancels the remaining tasks, and then waits for them.
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
-                await _send_until_answered(client, requests or list(call.list_close_reports()))
-        raise
-
-
-async def _send_report(client: httpx2.AsyncClient, call: OpenAiCall, requests: list[httpx2.Request]) -> None:
-    """Try each router once. If none answers, repeat that in the background until the retry timeout."""
-
-    async def repeat_report() -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(call.failover.pool.retry_timeout_seconds):
-                for delay_seconds in itertools.count(1):
-                    await asyncio.sleep(delay_seconds)
-                    if await _send_until_answered(client, requests):
-                        return
-
-    if requests and not await _send_until_answered(client, requests):
-        task = asyncio.create_task(repeat_report())
-        _report_tasks.add(task)
-        task.add_done_callback(_report_tasks.discard)
+        status = (await _send_request(client, request, is_streaming=False)).status_code
+    except httpx2.RequestError:
+        return False
+    return status < 500 and status != 429
 
 
 async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2.Request]) -> bool:
-    """Return whether a router has answered or `client` is closed."""
-
-    async def send_to_router(request: httpx2.Request) -> bool:
-        try:
-            return client.is_closed or (await _send_request(client, request, is_streaming=False)).status_code < 500
-        except httpx2.TransportError:
-            return False
-
+    """Send `requests` in turn until `_send_report` returns True. A slow one stays open beside the next."""
     unsent_requests = deque(requests)
-    pending: set[asyncio.Task[bool]] = set()
+    tasks: set[asyncio.Task[bool]] = set()
     try:
-        while unsent_requests or pending:
+        while unsent_requests or tasks:
             if unsent_requests:
-                pending.add(asyncio.create_task(send_to_router(unsent_requests.popleft())))
+                tasks.add(asyncio.create_task(_send_report(client, unsent_requests.popleft())))
             timeout_seconds = _REPORT_HEDGE_SECONDS if unsent_requests else None
-            done, pending = await asyncio.wait(pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
-            if any(task.result() for task in done):
+            done_tasks, tasks = await asyncio.wait(tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+            if any(task.result() for task in done_tasks):
                 return True
         return False
     finally:
-        for task in pending:
+        for task in tasks:
             task.cancel()
-        await asyncio.gather(*pending, return_exceptions=True)
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class _CloseReport:
+    """Reports a call once it has ended, if it may have an unfinished stream.
+
+    The task exists before that end, because `asyncio.run` does not wait for tasks that start during its shutdown.
+    """
+
+    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, calling_thread: threading.Thread | None) -> None:
+        self.client = client
+        self.calling_thread = calling_thread
+        """None unless the call is blocking."""
+        self._call = call
+        self._requests: list[httpx2.Request] = []
+        self._is_discarded = False
+        self._call_end, self._delay_end, self._first_round_end = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self.task = asyncio.create_task(self._run_report())
+        self.task.add_done_callback(self._handle_completion)
+        _close_reports.add(self)
+
+    def record_call_end(self) -> None:
+        self._call_end.set()
+
+    def skip_delay(self) -> None:
+        """End the wait for the SDK's retry, or the current backoff."""
+        self._delay_end.set()
+
+    def discard(self) -> None:
+        self._is_discarded = True
+        self.task.cancel()
+
+    async def wait_for_first_round(self) -> None:
+        await self._first_round_end.wait()
+
+    def _handle_completion(self, _task: asyncio.Task[None]) -> None:
+        _close_reports.discard(self)
+        self._first_round_end.set()
+
+    async def _run_report(self) -> None:
+        try:
+            await self._call_end.wait()
+            if self._call.needs_close_report and self._call.has_timed_out:
+                await self._wait_for_delay(_RETRY_WINDOW_SECONDS)
+            if not await self._send_round():
+                self._first_round_end.set()
+                await self._repeat_rounds()
+        except asyncio.CancelledError:  # `asyncio.run` cancels the remaining tasks, and then waits for them.
+            if not self._is_discarded:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
+                        await self._send_round()
+            raise
+        finally:
+            _close_reports.discard(self)  # The loop may stop before it runs the task's callbacks.
+
+    async def _repeat_rounds(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._call.failover.pool.retry_timeout_seconds):
+                for delay_seconds in itertools.count(1):
+                    await self._wait_for_delay(delay_seconds)
+                    if await self._send_round():
+                        return
+
+    async def _send_round(self) -> bool:
+        """Try each router once. Return whether no further round is needed."""
+        self._requests = self._requests or self._call.take_close_reports()
+        self._delay_end.clear()
+        return not self._requests or await _send_until_answered(self.client, self._requests)
+
+    async def _wait_for_delay(self, delay_seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(delay_seconds):
+                await self._delay_end.wait()
+
+
+_ReportFactory = Callable[[], _CloseReport]
 
 
 class _Attempt:
@@ -312,9 +336,12 @@ class _Attempt:
 
 
 class _EventStream(httpx2.AsyncByteStream):
-    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall) -> None:
-        self._client = client
+    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, calling_thread: threading.Thread | None) -> None:
         self._call = call
+        self._create_report = partial(_CloseReport, client, call, calling_thread)
+        self._report: _CloseReport | None = None
+        """None while the application holds the open stream, since it may wait for all tasks of its loop."""
+        self._detach_finalizer: Callable[[], object] = lambda: None
         self._reader: HedgedReader[_ReadResult] = HedgedReader(call.failover, partial(_Attempt, client, call))
         self._events: deque[bytes] = deque()
         self._read_lock = asyncio.Lock()
@@ -325,6 +352,27 @@ class _EventStream(httpx2.AsyncByteStream):
 
     async def read_response(self) -> httpx2.Response:
         """Return the first event stream or complete response that needs no retry."""
+        report = self._report = self._create_report()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with self._read_lock, asyncio.timeout(None) as self._read_scope:
+                    response = await self._read_response()
+                    if is_event_stream(response) and not self._is_closed:
+                        self._replace_report_with_finalizer(report)
+                    return response
+            raise self._call.build_final_error()
+        finally:
+            self._read_scope = None
+            report.record_call_end()
+
+    def _replace_report_with_finalizer(self, report: _CloseReport) -> None:
+        report.discard()
+        loop = asyncio.get_running_loop()
+        finalizer = weakref.finalize(self, _report_dropped_stream, loop, os.getpid(), self._create_report)
+        finalizer.atexit = False
+        self._report, self._detach_finalizer = None, finalizer.detach
+
+    async def _read_response(self) -> httpx2.Response:
         while True:
             try:
                 if self._call.awaits_whole_answer:
@@ -386,19 +434,27 @@ class _EventStream(httpx2.AsyncByteStream):
         while event := await self.read_event():
             yield event
 
-    async def aclose(self) -> None:
-        self._is_closed = True
-        if self._read_scope and not self._read_scope.expired():
-            self._read_scope.reschedule(0)
-        # A server that cancels its handler when its own client leaves must not interrupt the cancellation.
-        self._closure = self._closure or asyncio.create_task(self._close_and_cancel())
-        if not self._closure.done():
-            await asyncio.shield(self._closure)
+    def start_closing(self) -> asyncio.Task[None]:
+        if self._closure is None:
+            self._is_closed = True
+            self._detach_finalizer()
+            if self._read_scope:
+                self._read_scope.reschedule(0)
+            self._closure = asyncio.create_task(self._close_and_report(self._report or self._create_report()))
+        return self._closure
 
-    async def _close_and_cancel(self) -> None:
-        async with self._read_lock:
-            await self._reader.aclose()
-        await _send_report(self._client, self._call, list(self._call.list_cancellations()))
+    async def aclose(self) -> None:
+        # A server that cancels its handler when its own client leaves must not interrupt the cancellation.
+        if not (closure := self.start_closing()).done():
+            await asyncio.shield(closure)
+
+    async def _close_and_report(self, report: _CloseReport) -> None:
+        try:
+            async with self._read_lock:
+                await self._reader.aclose()
+        finally:
+            report.record_call_end()
+        await report.wait_for_first_round()
 
 
 class _BlockingEventStream(httpx2.SyncByteStream):

@@ -7,7 +7,7 @@ import re
 import time
 import uuid
 from collections import deque
-from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import httpx2
@@ -44,29 +44,35 @@ class _RefusedResumptionError(_ErrorStatusError):
     """A router refused to resume the stream, and every other would too."""
 
 
+@dataclass(eq=False)
+class _TimedOutCall:
+    digest: bytes
+    key: str
+    is_retried: bool = False
+
+
 class TimedOutCalls:
     """Gives the SDK's retry the key of the call that it repeats. Identical calls are interchangeable."""
 
     def __init__(self) -> None:
-        self._entries: deque[tuple[bytes, str]] = deque(maxlen=_MAX_TIMED_OUT_CALLS)
+        self._entries: deque[_TimedOutCall] = deque(maxlen=_MAX_TIMED_OUT_CALLS)
 
-    def add_call(self, request: httpx2.Request, key: str) -> None:
-        self._entries.appendleft((_compute_digest(request), key))
+    def add_call(self, request: httpx2.Request, key: str) -> _TimedOutCall:
+        self._entries.appendleft(entry := _TimedOutCall(_compute_digest(request), key))
+        return entry
 
-    def remove_key(self, key: str) -> bool:
-        """Return False if a retry has taken it."""
-        entry = next((entry for entry in self._entries if entry[1] == key), None)
-        if entry:
+    def discard_call(self, entry: _TimedOutCall) -> None:
+        if entry in self._entries:
             self._entries.remove(entry)
-        return entry is not None
 
     def take_key(self, request: httpx2.Request) -> str | None:
         if request.headers.get("X-Stainless-Retry-Count", "0") != "0":
             digest = _compute_digest(request)
             for entry in self._entries:
-                if entry[0] == digest:
+                if entry.digest == digest:
                     self._entries.remove(entry)
-                    return entry[1]
+                    entry.is_retried = True
+                    return entry.key
         return None
 
 
@@ -86,17 +92,18 @@ class OpenAiCall:
             self._headers.pop(name, None)
         self._headers.update({"Nobleflow-Resumable": "true", "Accept-Encoding": "identity"})
         self._owns_key = request.method == "POST" and "Idempotency-Key" not in request.headers
-        self._attempt_count = 0
+        self._attempt_count = self._final_error_count = 0
         if self._owns_key:
             earlier_key = timed_out_calls.take_key(request)
             self._attempt_count = 1 if earlier_key else 0
             self._headers["Idempotency-Key"] = earlier_key or str(uuid.uuid4())
-        self._cancels_on_close = self._owns_key and not self._fields.get("background")
+        self._cancels_on_close = self._owns_key and bool(self._fields) and not self._fields.get("background")
         self.awaits_whole_answer = bool(self._fields) and not (
             self._fields.get("stream") or self._fields.get("background")
         )
         self._started_at = time.monotonic()
-        self._is_streaming = self._has_timed_out = False
+        self._is_streaming = self._has_whole_answer = self._has_given_up = self._is_close_reported = False
+        self._retry_entry: _TimedOutCall | None = None
         self._receipt: str | None = None
         self._sequence_number: int | None = None
 
@@ -121,26 +128,34 @@ class OpenAiCall:
             timeout_seconds = max(min(timeout_seconds, self._get_remaining_seconds()), 0.001)
         return self._build_request(method, router_url + path, timeout_seconds, query, body)
 
-    def list_cancellations(self) -> Iterator[httpx2.Request]:
-        """After its first token, a router takes the close of a stream with a key for a failure, so it is reported."""
-        if self._cancels_on_close and self._receipt and not self.is_finished:
-            self.is_finished = True
-            self._headers["Nobleflow-Closed"] = "true"
-            for url in dict.fromkeys([self.failover.router_url, *self._pool.urls]):
-                cancel_url = f"{url}/v1/streams/{self._receipt}/cancel"
-                yield self._build_request("POST", cancel_url, self._pool.idle_timeout_seconds)
+    @property
+    def needs_close_report(self) -> bool:
+        """Whether an attempt may have left an unfinished stream that no other call is responsible for."""
+        has_answer = self._has_whole_answer or (self.is_finished and not self._has_given_up)
+        is_retried = self._retry_entry is not None and self._retry_entry.is_retried
+        may_have_stream = self._attempt_count > self._final_error_count
+        return self._cancels_on_close and may_have_stream and not (has_answer or is_retried or self._is_close_reported)
 
     @property
-    def may_have_unknown_stream(self) -> bool:
-        """A response may have been in flight. The router itself cancels a closed request that does not stream."""
-        return self._cancels_on_close and bool(self._fields.get("stream"))
+    def has_timed_out(self) -> bool:
+        """Only then can the SDK's retry get the key of this call."""
+        return self._retry_entry is not None
 
-    def list_close_reports(self) -> Iterator[httpx2.Request]:
-        """Report by the key that the call has ended without a response, unless the SDK's retry has taken that key."""
-        if self._has_timed_out and not self._timed_out_calls.remove_key(self._headers["Idempotency-Key"]):
-            return
-        for url in dict.fromkeys([self.failover.router_url, *self._pool.urls]):
-            yield self._build_request("POST", f"{url}/v1/streams/close", self._pool.idle_timeout_seconds)
+    def take_close_reports(self) -> list[httpx2.Request]:
+        """Return one request for each router, at most once. No retry gets the key afterwards."""
+        if not self.needs_close_report:
+            return []
+        self._is_close_reported = True
+        if self._retry_entry:
+            self._timed_out_calls.discard_call(self._retry_entry)
+        self._headers["Nobleflow-Closed"] = "true"
+        path = f"/v1/streams/{self._receipt}/cancel" if self._receipt else "/v1/streams/close"
+        urls = dict.fromkeys([self.failover.router_url, *self._pool.urls])
+        return [self._build_request("POST", url + path, self._pool.idle_timeout_seconds) for url in urls]
+
+    def build_final_error(self) -> openai.APIConnectionError:
+        """The SDK retries an error of its HTTP client, but not its own."""
+        return openai.APIConnectionError(request=self._request)
 
     def check_response(self, attempt: httpx2.Request, response: httpx2.Response) -> None:
         """Raise TransportError if the caller cannot use `response`. An error response must have been read."""
@@ -149,6 +164,7 @@ class OpenAiCall:
         if is_retryable or (self._is_streaming and not is_event_stream(response)):
             error_type = _ErrorStatusError if is_retryable or status == 429 else _RefusedResumptionError
             raise error_type(response)
+        self._final_error_count += response.is_error
         if response.is_client_error or (response.is_error and not self.awaits_whole_answer):
             raise RefusedRequestError(response)
         # The connection reads this value again when the body starts.
@@ -157,6 +173,7 @@ class OpenAiCall:
     def record_response(self, response: httpx2.Response) -> None:
         self.failover.record_progress()
         self._is_streaming = is_event_stream(response)
+        self._has_whole_answer = response.is_success and not self._is_streaming
         self._receipt = response.headers.get("X-Request-Id") if self._is_streaming else None
 
     def receive_end_of_body(self) -> None:
@@ -168,13 +185,11 @@ class OpenAiCall:
         delay_seconds = self.failover.select_next_router(error.status if isinstance(error, _ErrorStatusError) else 0)
         if self._get_remaining_seconds() <= 0:
             if self._owns_key:
-                self._has_timed_out = True
-                self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])
+                self._retry_entry = self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])
             raise error
         if delay_seconds is None or isinstance(error, _RefusedResumptionError):
-            self.is_finished = True
-            # The SDK retries an error of its HTTP client, which would multiply the retry timeout, but not its own.
-            raise openai.APIConnectionError(request=self._request) from error
+            self.is_finished = self._has_given_up = True
+            raise self.build_final_error() from error  # The SDK's retries would multiply the retry timeout.
         return delay_seconds
 
     def record_event(self, block: bytes) -> bool:

@@ -1,0 +1,167 @@
+"""The SDK transports report every call that may have an unfinished stream, however it ends."""
+
+import asyncio
+import gc
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+import openai
+import pytest
+
+from nobleflow.client import openai as transport
+from tests.support import wait_until
+from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
+from tests.unit.api.fakes import API_KEY, MODEL
+from tests.unit.client.test_openai_transport import create_sdk
+
+with_both_languages = pytest.mark.parametrize("language", LANGUAGES)
+
+REQUEST = {"model": MODEL.name, "messages": [{"role": "user", "content": "Hello"}]}
+OPEN_STREAM = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Request-Id: receipt\r\n\r\n: keepalive\n\n"
+CUT_STREAM = OPEN_STREAM + b"data:"
+NO_RESPONSE = b""
+CLOSE_PATH, CANCEL_PATH = "/v1/streams/close", "/v1/streams/receipt/cancel"
+
+
+def encode_response(status):
+    return b"HTTP/1.1 %d Status\r\nConnection: close\r\nContent-Length: 0\r\n\r\n" % status
+
+
+@asynccontextmanager
+async def serve_responses(call_responses, report_responses=None):
+    """Yield a router that records requests. It repeats the last response of each list."""
+    router, writers = SimpleNamespace(calls=[], reports=[]), []
+
+    async def answer_request(reader, writer):
+        writers.append(writer)
+        try:
+            request_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+            path, headers = request_line.split()[1], dict(line.split(": ", 1) for line in lines)
+            await reader.readexactly(int(headers.get("content-length", 0)))
+        except (asyncio.IncompleteReadError, ConnectionError):
+            return
+        requests, responses = router.calls, call_responses
+        if path in (CLOSE_PATH, CANCEL_PATH):
+            requests, responses = router.reports, report_responses or [encode_response(204)]
+        writer.write(response := responses[min(len(requests), len(responses) - 1)])
+        requests.append((path, headers.get("idempotency-key")))
+        if response not in (NO_RESPONSE, OPEN_STREAM):
+            writer.close()
+
+    async with await asyncio.start_server(answer_request, "127.0.0.1", 0) as server:
+        router.url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        try:
+            yield router
+        finally:
+            for writer in writers:
+                writer.close()
+
+
+def get_first_key(router):
+    return router.calls[0][1]
+
+
+@with_both_languages
+@pytest.mark.parametrize("stream", [False, True])
+async def test_timeout_is_reported_to_another_router_before_the_program_ends(language, stream):
+    async with serve_responses([NO_RESPONSE], [NO_RESPONSE]) as silent_router, serve_responses([NO_RESPONSE]) as router:
+        call = Call(stream=stream, timeout_seconds=2, max_retries=0)
+        results = await run_calls(language, [silent_router.url, router.url], API_KEY, MODEL.name, call)
+    assert (results, router.reports) == ([TIMEOUT_ERRORS[language]], [(CLOSE_PATH, get_first_key(silent_router))])
+
+
+@with_both_languages
+@pytest.mark.parametrize(("first_status", "report_count"), [(503, 1), (402, 0)])
+async def test_refusal_is_reported_if_an_earlier_attempt_may_have_a_stream(language, first_status, report_count):
+    async with serve_responses([encode_response(first_status), encode_response(402)]) as router:
+        await run_calls(language, [router.url], API_KEY, MODEL.name, Call())
+    assert router.reports == [(CLOSE_PATH, get_first_key(router))] * report_count
+
+
+@with_both_languages
+async def test_stream_that_fails_after_the_retry_timeout_is_reported(language):
+    async with serve_responses([CUT_STREAM, encode_response(503)]) as router:
+        await run_calls(language, [router.url], API_KEY, MODEL.name, Call(stream=True), retry_timeout_seconds=0)
+    assert router.reports == [(CANCEL_PATH, get_first_key(router))]
+
+
+@with_both_languages
+@pytest.mark.parametrize("status", [429, 503])
+async def test_refused_report_is_repeated_before_the_program_ends(language, status):
+    async with serve_responses([OPEN_STREAM], [encode_response(status), encode_response(204)]) as router:
+        await run_calls(language, [router.url], API_KEY, MODEL.name, Call(stream=True, closes_at_once=True))
+    assert router.reports == [(CANCEL_PATH, get_first_key(router))] * 2
+
+
+@with_both_languages
+async def test_retries_of_a_non_streaming_call_share_one_key_and_one_report(language):
+    async with serve_responses([NO_RESPONSE]) as router:
+        await run_calls(language, [router.url], API_KEY, MODEL.name, Call(timeout_seconds=2, max_retries=1))
+    assert (router.calls, router.reports) == ([router.calls[0]] * 2, [(CLOSE_PATH, get_first_key(router))])
+
+
+async def test_retry_window_of_an_earlier_timeout_does_not_report_a_later_one():
+    async def send_retry(retry_count):
+        headers = {"X-Stainless-Retry-Count": str(retry_count)}
+        with pytest.raises(openai.APITimeoutError):
+            await sdk.chat.completions.create(**REQUEST, stream=True, timeout=1, extra_headers=headers)
+
+    async with serve_responses([NO_RESPONSE]) as router, create_sdk([router.url]) as sdk:
+        await send_retry(0)
+        for retry_count in 1, 2:
+            await asyncio.sleep(transport._RETRY_WINDOW_SECONDS / 2)
+            await send_retry(retry_count)
+        assert (len(set(router.calls)), router.reports) == (1, [])
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("is_blocking", [False, True])
+async def test_closing_the_sdk_ends_and_reports_a_call_without_a_response(stream, is_blocking):
+    async with serve_responses([NO_RESPONSE]) as router:
+        if is_blocking:
+            http_client = transport.create_http_client([router.url])
+            sdk = openai.OpenAI(api_key=API_KEY, base_url=router.url, http_client=http_client)
+            call = asyncio.to_thread(sdk.chat.completions.create, **REQUEST, stream=stream, timeout=30)
+        else:
+            sdk = create_sdk([router.url])
+            call = sdk.chat.completions.create(**REQUEST, stream=stream)
+        task = asyncio.create_task(call)
+        await wait_until(lambda: router.calls)
+        await (asyncio.to_thread(sdk.close) if is_blocking else sdk.close())
+        assert router.reports == [(CLOSE_PATH, get_first_key(router))]
+        with pytest.raises(openai.APIConnectionError, match="Connection error"):
+            await task
+
+
+@pytest.mark.parametrize(
+    ("options", "report_count"),
+    [({}, 1), ({"background": True}, 0), ({"extra_headers": {"Idempotency-Key": "key"}}, 0)],
+)
+async def test_cancelled_call_is_reported_unless_the_application_can_repeat_it(options, report_count):
+    async with serve_responses([NO_RESPONSE]) as router, create_sdk([router.url]) as sdk:
+        task = asyncio.create_task(sdk.responses.create(model=MODEL.name, input="Hello", **options))
+        await wait_until(lambda: router.calls)
+        task.cancel()
+    assert router.reports == [(CLOSE_PATH, get_first_key(router))] * report_count
+
+
+async def test_call_that_the_shutdown_of_its_event_loop_cancels_is_reported():
+    async def start_call():
+        sdk = create_sdk([silent_router.url, router.url])
+        task = asyncio.create_task(sdk.chat.completions.create(**REQUEST, stream=True))
+        await wait_until(lambda: silent_router.calls)
+        return task
+
+    async with serve_responses([NO_RESPONSE], [NO_RESPONSE]) as silent_router, serve_responses([NO_RESPONSE]) as router:
+        assert (await asyncio.to_thread(asyncio.run, start_call())).cancelled()
+    assert router.reports == [(CLOSE_PATH, get_first_key(silent_router))]
+
+
+async def test_garbage_collected_stream_is_reported():
+    def collect_reports():
+        gc.collect()
+        return router.reports
+
+    async with serve_responses([OPEN_STREAM]) as router, create_sdk([router.url]) as sdk:
+        await sdk.chat.completions.create(**REQUEST, stream=True)
+        assert await wait_until(collect_reports) == [(CANCEL_PATH, get_first_key(router))]
