@@ -199,6 +199,7 @@ class FakeStreamService:
         deletes: bool = False,
         reports_close: bool = False,
         has_resume_token: bool = False,
+        verifies_readers: bool = False,
     ) -> None:
         stream = self._find_stream(receipt)
         if isinstance(stream, RequestError):
