@@ -19,3 +19,5 @@ although that had completed.
 **What remains.** Routers learn only of a non-streaming call's completion, so after a refused or closed one the retry
 still starts a second stream. Expected to fail:
 `test_pauses_2_retry_after_a_closed_identical_call_joins_its_own_half_open_attempt`.
+
+A tester (a model) noted that routers could record refusals and closes too. That was not tried for this case.

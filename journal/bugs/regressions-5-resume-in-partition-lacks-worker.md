@@ -12,8 +12,8 @@ after 2 s, and ended as `no_replacement`.
 **Fix.** None. The worker's side cannot learn of the resume, and moving the worker once only swaps the sides.
 
 **Failed attempts and rejected options.** Visiting both sides in turn continues the stream. That is routes-1: 23
-reconnections in 20 s, and 429 for 14 of 18 requests. It would also help only for 10 s, after which an unread stream has
-lost its worker anyway.
+reconnections in 20 s, and 429 for 14 of 18 requests. A tester (a model) proposed to move such a worker toward the
+ledger. That is done once it is idle (pools-4), and was not tried while it has unread jobs.
 
 **Test.** `test_regressions_5_stream_that_is_resumed_in_a_partition_keeps_its_worker`, expected to fail.
 

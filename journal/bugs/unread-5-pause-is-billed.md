@@ -21,3 +21,5 @@ verified again. Nothing else was tried.
 **What remains.** A shorter pause is still billed. A busy process often does not run for a few tenths of a second, and
 verifying all its readers each time would add to its overload. Expected to fail:
 `test_unread_5_leader_does_not_bill_its_short_pause_to_a_reader_that_left`, with 33 tokens charged for 21.
+
+A tester (a model) proposed to verify only local readers with a pending FIN. That was not tried.

@@ -248,3 +248,27 @@ def test_waiting_prompts_end_within_15_seconds_after_all_workers_pause():
     assert {client.end[0] for client in accepted_clients} == {"no_replacement"}
 
     assert cluster.events.now - pause_time <= 15
+
+
+def test_short_silences_of_a_busy_worker_do_not_add_up_for_a_prompt_that_waits_for_its_slot():
+    cluster = SimulatedCluster().start()
+    router = cluster.routers[0]
+    busy_worker = cluster.add_worker(router=router, slot_count=1)
+    cluster.advance_time(2)
+    busy_client = cluster.open_stream(router=router, answer_length=2000, max_tokens=2000)
+    cluster.advance_time(1)
+    lost_worker = cluster.add_worker(router=router, prefill_tokens_per_second=200_000)
+    cluster.advance_time(2)
+    replace_long_preparations(cluster, lambda *_: None)
+    clients = [cluster.open_stream(router=router, prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(2)]
+    cluster.advance_time(0.4)
+    assert all(client.receipt for client in clients)
+    lost_worker.drop()
+
+    for _ in range(8):
+        busy_worker.pause()
+        cluster.advance_time(2.5)
+        busy_worker.machine.resume()
+        cluster.advance_time(1.5)
+
+    assert not busy_client.is_finished and not all(client.is_finished for client in clients)

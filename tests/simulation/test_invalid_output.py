@@ -170,7 +170,8 @@ def test_one_understated_prompt_does_not_replace_a_worker_that_filled_the_contex
 
 
 @pytest.mark.parametrize("liar_index", [0, 1])
-def test_understated_prompt_does_not_win_because_the_confirming_worker_answers_late(liar_index):
+@pytest.mark.parametrize("writer_leaves", [False, True])
+def test_understated_prompt_does_not_win_because_the_confirming_worker_answers_late(liar_index, writer_leaves):
     cluster = create_small_context_cluster(3)
     for worker in cluster.workers:
         worker.behavior = [Misreport(Accepted, "prompt_token_count", 4056)]
@@ -181,6 +182,10 @@ def test_understated_prompt_does_not_win_because_the_confirming_worker_answers_l
     other_workers.pop(liar_index).behavior = [Misreport(Accepted, "prompt_token_count", 2000)]
     cluster.run_until(lambda: len(client.token_ids) >= 35)
     other_workers[0].pause()
+    if writer_leaves:
+        cluster.run_until(lambda: len(client.token_ids) == 40)
+        cluster.advance_time(0.1)
+        writer.drop()
     cluster.advance_time(1.5)
     other_workers[0].machine.resume()
 

@@ -208,3 +208,18 @@ def test_worker_with_unread_streams_on_both_sides_of_a_partition_stays_on_one(se
         sessions |= {process.core.get_worker_sessions().get(worker.worker_id) for process in cluster.list_processes()}
 
     assert len(sessions - {None}) == 1
+
+
+def test_idle_workers_leave_two_routers_that_are_cut_off_together_without_the_ledger():
+    cluster = SimulatedCluster(router_count=5).start()
+    minority, majority = cluster.routers[:2], cluster.routers[2:]
+    for router in minority:
+        cluster.add_worker(router=router)
+    cluster.advance_time(2)
+
+    for router in minority:
+        cluster.isolate_router(router, majority)
+        router.processes[0].core._ledger.get_outage_seconds = lambda: 60
+    cluster.advance_time(25)
+
+    assert sum(len(router.processes[0].core.get_worker_sessions()) for router in majority) == 2

@@ -272,11 +272,13 @@ def test_new_leader_charges_no_backlog_to_a_revoked_key():
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_paused_leader_bills_a_background_stream_only_after_it_has_read_the_revocations(is_revoked):
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_paused_leader_bills_a_background_stream_only_after_it_has_read_the_revocations(is_revoked, has_reader):
     cluster = SimulatedCluster().start(1)
     client = cluster.open_stream(router=cluster.routers[0], is_background=True, answer_length=600, max_tokens=600)
     cluster.advance_time(2)
-    client.disconnect()
+    if not has_reader:
+        client.disconnect()
     cluster.advance_time(0.5)
     token_count = count_journaled_tokens(cluster, client)
     for router in cluster.routers:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from nobleflow.streams.reader import Reader
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_deletions_in_the_ledger import query_stream
@@ -219,3 +220,41 @@ def test_streaming_retries_of_refused_calls_do_not_join_an_identical_call_that_i
         cluster.advance_time(3)
 
         assert [response.error and response.error.code for response in responses] == ["overloaded"] * retry_count
+
+
+def test_streaming_retry_joins_its_own_attempt_that_a_proxy_still_acknowledges():
+    cluster = create_cluster()
+    earlier_call = cluster.open_stream(api="chat", is_sdk=True, answer_length=60)
+    cluster.run_until(lambda: earlier_call.end)
+    proxied_attempt = cluster.send_request(earlier_call.request)
+    cluster.advance_time(1)
+
+    request = earlier_call.request.encode_creation(1)
+    RESPONSE_CLASSES["chat"](cluster.routers[1].processes[0], request, handle_update=lambda _: None)
+    cluster.advance_time(10)
+
+    assert proxied_attempt.end and get_wallet_amounts(cluster) == (120, 0)
+
+
+def test_many_retries_neither_stall_nor_join_a_stream_whose_reader_is_distant(monkeypatch):
+    cluster, answer_challenge = SimulatedCluster().start(), Reader._answer_challenge
+    monkeypatch.setattr(
+        Reader, "_answer_challenge", lambda *arguments: cluster.events.schedule(0.15, answer_challenge, *arguments)
+    )
+    cluster.add_worker(slot_count=1)
+    cluster.advance_time(2)
+    other_call = cluster.open_stream(api="chat", is_sdk=True, answer_length=300, max_tokens=300)
+    cluster.run_until(lambda: other_call.token_times)
+    responses = []
+
+    for index in range(60):
+        request = other_call.request.encode_creation(min(index, 1))
+        responses.append(
+            RESPONSE_CLASSES["chat"](cluster.routers[1].processes[0], request, handle_update=lambda _: None)
+        )
+        cluster.advance_time(0.05 if index else 3)
+    token_count = len(other_call.token_times)
+    cluster.advance_time(4)
+
+    assert {response.error and response.error.code for response in responses} == {"overloaded"}
+    assert token_count > 100

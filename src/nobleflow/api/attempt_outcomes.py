@@ -33,6 +33,8 @@ class AttemptOutcomes(Struct, array_like=True, gc=False, frozen=True):
     completed_at: float = 0.0
     previous_call_at: float = 0.0
     """The arrival of the call before the latest."""
+    refused_at: float = 0.0
+    """When an attempt last got an error instead of a stream."""
 
 
 class ChangeOutcomes(Struct, array_like=True, tag=True):
@@ -89,6 +91,7 @@ class OutcomeDirectory:
             completion,
             first_attempt_at=max(result.first_attempt_at for result in results),
             previous_call_at=max(result.previous_call_at for result in results),
+            refused_at=max(result.refused_at for result in results),
         )
 
     def receive_message(self, sender_id: ProcessId, message: OutcomeMessage) -> None:
@@ -104,6 +107,8 @@ class OutcomeDirectory:
         outcomes = self._entries.pop(key, AttemptOutcomes())
         if change.completed_receipt:
             outcomes = replace(outcomes, completed_receipt=change.completed_receipt, completed_at=change.completed_at)
+        elif change.refused_at:
+            outcomes = replace(outcomes, refused_at=change.refused_at)
         else:
             outcomes = replace(
                 outcomes, first_attempt_at=change.first_attempt_at, previous_call_at=outcomes.first_attempt_at

@@ -23,6 +23,8 @@ class Request:
     """Set once the body is read."""
     first_reader: tuple[str, int] | None = None
     """The receipt and the id of a reader that has seen the acceptance, and has detached without a response."""
+    record_refusal: Callable[[], None] = lambda: None
+    """Called before an error response."""
 
 
 Handler = Callable[[Request], Awaitable[Response | None]]

@@ -291,6 +291,7 @@ class EventStreamSink(_ConnectionSink):
             self._finish_response(self._encoder.encode_error(error), keeps_connection=False)
         else:
             self._detach_reader()
+            self._request.record_refusal()
             send_response(self._request, convert_exception(self._request.head.path, error))
 
     def handle_disconnect(self, *, is_by_client: bool) -> None:

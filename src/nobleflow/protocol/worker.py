@@ -296,6 +296,8 @@ FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length")
 _MAX_SHORT_REQUEST_BYTES = 16 << 10
 _WORD_BOUNDARY = re.compile(r"[ \t\r\n]|[\u3041-\u3096\u4e00-\u9fa5][\u3001\u3002\uff0c]")
 """Whitespace, or a comma or full stop after a Chinese or Japanese letter. `bloom` splits at no other such mark."""
+_PHRASE_BOUNDARY = re.compile(r"[\t-\r!-@\[-`{-~\u060c\u06d4\u0964\u3001\u3002\uff0c]|  ")
+"""Punctuation, a digit or other whitespace. `exaone-moe` matches letters and single spaces as one word."""
 _BLOCK_LENGTH = 768
 """A word of twice this length covers a block. 27,000 letters overflow a stack of 8 MiB, so 1,700 one of 512 KiB."""
 
@@ -319,7 +321,10 @@ def is_long_request(encoded_request: bytes | msgspec.Raw) -> bool:
         return False  # Workers refuse it before they tokenize.
     blocks = (text[end - _BLOCK_LENGTH : end] for end in range(_BLOCK_LENGTH, len(text) + 1, _BLOCK_LENGTH))
     # Pre-tokenizers also match a run of whitespace, or of line breaks and slashes, as one word.
-    return any(not (_WORD_BOUNDARY.search(block.strip()) and block.strip("\r\n/")) for block in blocks)
+    return not all(
+        _WORD_BOUNDARY.search(block.strip()) and _PHRASE_BOUNDARY.search(block) and block.strip("\r\n/")
+        for block in blocks
+    )
 
 
 def compute_tokenization_timeout(request_bytes: int) -> float:

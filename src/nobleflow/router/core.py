@@ -25,7 +25,7 @@ from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage import Storage, StorageCompletion
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.router.core_config import CoreConfig
@@ -303,6 +303,7 @@ class RouterCore:
         self._allocator.review_followers(now)
         if self._allocator.has_quorum != had_quorum:
             self._publish_load()
+        self._registry.is_in_minority = self._is_in_minority()
         self._registry.check_timeouts(workers_read_at, now)
         self._reader_registry.check_timeouts(now)
         for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
@@ -503,6 +504,14 @@ class RouterCore:
         self._registry.accepts_workers = load.is_serving
         self._registry.refresh_router_urls()
         self._membership.publish_load(load)
+
+    def _is_in_minority(self) -> bool:
+        if self._ledger.get_outage_seconds() <= LEDGER_TIMEOUT_SECONDS:
+            return False
+        peers = [peer for peer in self._membership.list_peers() if not peer.is_retired]
+        local_id = self._outbox.local_id
+        alive_count = count_routers((local_id, *(peer.info.process_id for peer in peers if peer.is_alive)))
+        return 2 * alive_count <= count_routers((local_id, *(peer.info.process_id for peer in peers)))
 
     def _detect_pause(self, now: float) -> None:
         """Clients may have left while this process did not run, and their workers' backlog may be read first."""

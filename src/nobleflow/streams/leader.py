@@ -30,6 +30,9 @@ from nobleflow.streams.writer import InvalidOutputError, StreamWriter
 
 logger = logging.getLogger(__name__)
 
+_FRESH_VERIFICATION_SECONDS = 0.3
+"""Shorter than the time between an SDK's close and its retry, and longer than that between the retry's queries."""
+
 
 class StreamLeader:
     """Implements SlotSeeker and StreamListener."""
@@ -48,6 +51,7 @@ class StreamLeader:
         "_segment",
         "_stream_index",
         "_subscriptions",
+        "_verified_at",
         "_waiting_queries",
         "_writer",
         "receipt",
@@ -76,6 +80,8 @@ class StreamLeader:
         """By request id, those that wait for a proposed END or UNREAD."""
         self._finish_reason: DoneReason | InterruptionReason | None = None
         """Set from COMPLETE on."""
+        self._verified_at = inf
+        """Since when the stream has had a verified reader."""
         self._paid_amount: int | None = None
         self._reported_epoch = 0
         """The newest epoch whose job has reported to this leader. 0 once the slot is lent, which may end the job."""
@@ -269,8 +275,7 @@ class StreamLeader:
         # A revocation that this process knows has preceded the end, whatever the ledger's clock has done since.
         revoked_epoch = self.state.epoch if self.state.assignments and self._is_payee_revoked() else 0
         end = End(self._stream_index, reason, prompt_token_count, is_withdrawn, ended_at, is_requested, revoked_epoch)
-        end.end_interval = ledger.get_clock_interval()
-        self._segment.append_record(end)
+        self._segment.append_record(replace(end, end_interval=ledger.get_clock_interval()))
 
     def _is_payee_revoked(self) -> bool:
         """One valid secret suffices, so the order of the reports from a worker's connections does not matter."""
@@ -374,7 +379,8 @@ class StreamLeader:
         if query.cancels:
             self.cancel_stream(now)
         elif query.verifies_readers and not self._caller.awaits_whole_answer:
-            self.verify_readers(now)
+            if now > self._verified_at + _FRESH_VERIFICATION_SECONDS:
+                self.verify_readers(now)
         elif query.reports_close and query.request_id not in self._waiting_queries:
             self._caller.handle_cancelling_close(now)
             if query.reports_close == "call" and not self.request.is_background:
@@ -429,8 +435,9 @@ class StreamLeader:
             self._start_buffering()
         self._share_caller_state(now)
         has_reader, is_verified = not self._subscriptions.is_empty, self._subscriptions.has_verified_reader
+        self._verified_at = min(self._verified_at, now) if is_verified else inf
         has_payer = caller.pays_without_reader if self.request.is_background else is_verified
-        has_payer &= is_verified or not self._context.awaits_revocations
+        has_payer &= not self._context.awaits_revocations
         # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
         is_billable = has_payer or not self.state.assignments
         if caller.update_presence(now, has_reader=has_reader, has_verified_reader=is_verified, is_billable=is_billable):

@@ -27,3 +27,7 @@ def test_punctuation_that_some_pre_tokenizers_keep_inside_a_word_ends_none(mark)
 )
 def test_ordinary_chat_needs_no_permit(line):
     assert not is_long_request(encode_request(line * (16_000 // len(line.encode()))))
+
+
+def test_letters_with_only_single_spaces_need_a_permit():
+    assert is_long_request(encode_request("aaaaa " * 300))

@@ -16,6 +16,7 @@ from functools import partial
 import msgspec
 
 from nobleflow.api.attempt_outcomes import AttemptOutcomes
+from nobleflow.api.context import ApiContext
 from nobleflow.api.openai.attributes import StreamAttributes, decode_attributes, encode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.routing import Request
@@ -34,6 +35,8 @@ from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamS
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
 _SDK_TIMEOUT_SECONDS = 600.0
+_MAX_RETRY_DELAY_SECONDS = 65.0
+"""The SDKs follow a `Retry-After` of up to 60 s."""
 _VERIFICATION_INTERVAL_SECONDS = 0.15
 _VERIFICATION_QUERY_COUNT = 5
 _CLOCK_ERROR_SECONDS = 0.5
@@ -58,6 +61,9 @@ class CallAttempt:
             digest.update(msgspec.json.encode(body))
             self.idempotency_key = f"sdk-{digest.hexdigest()[:32]}"
         self._outcome_key = f"{self.idempotency_key} {self._wallet_id}"
+        self._is_buffered = False
+        if self._retry_count is not None:
+            request.record_refusal = partial(_record_refusal, request.context, self._outcome_key)
 
     async def find_previous_attempt(self, *, is_background: bool = False) -> None:
         """Call it before any step that may refuse the request for a passing reason."""
@@ -82,7 +88,7 @@ class CallAttempt:
         attempt_index = headers.get(ATTEMPT_HEADER if "idempotency-key" in headers else _RETRY_COUNT_HEADER)
         new_stream.may_follow_close, new_stream.is_key_derived = True, self._retry_count is not None
         if not new_stream.is_background:
-            new_stream.is_buffered = not is_streaming
+            new_stream.is_buffered = self._is_buffered = not is_streaming
             new_stream.cancels_on_close = new_stream.idempotency_key is None or attempt_index is not None
         record_transport_attempt(request, new_stream)
         try:
@@ -126,8 +132,10 @@ class CallAttempt:
 
     def _may_overlap_other_call(self, info: StreamInfo) -> bool:
         outcomes, arrival_time = self._previous_outcomes, _get_arrival_time(info)
-        is_sequential = outcomes.previous_call_at < outcomes.completed_at <= arrival_time + _CLOCK_ERROR_SECONDS
         is_recent = outcomes.previous_call_at > max(0.0, self._received_at - _SDK_TIMEOUT_SECONDS)
+        if not self._is_buffered:  # A proxy passes a verification for a lost attempt, whose stream is charged too.
+            return outcomes.refused_at > max(0.0, self._received_at - _MAX_RETRY_DELAY_SECONDS) and is_recent
+        is_sequential = outcomes.previous_call_at < outcomes.completed_at <= arrival_time + _CLOCK_ERROR_SECONDS
         return is_recent and not is_sequential
 
     async def _fetch_summary(self, receipt: str, *, verifies_readers: bool) -> StreamSummary:
@@ -166,6 +174,10 @@ class CallAttempt:
             if error.code != "expired" and (error.code != "not_found" or self._retry_count is None):
                 raise
         return None
+
+
+def _record_refusal(context: ApiContext, outcome_key: str) -> None:
+    context.attempt_outcomes.add_outcomes(outcome_key, AttemptOutcomes(refused_at=context.ledger.get_receipt_time()))
 
 
 def _get_arrival_time(info: StreamInfo) -> float:

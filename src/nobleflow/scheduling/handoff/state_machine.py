@@ -595,8 +595,7 @@ class Handoff:
             return False
         if sum(job.is_accepted for job in candidates.jobs) >= _REFUTING_WORKER_COUNT:
             return False
-        has_other_worker = self._context.directory.count_workers(candidates.pool_key) > _REFUTING_WORKER_COUNT
-        may_answer = has_other_worker and now < primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
+        may_answer = now < primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
         return may_answer or not candidates.is_search_exhausted(now)
 
     def _find_agreed_end(self, state: State, now: float) -> EndStream | None:
@@ -626,6 +625,7 @@ class Handoff:
             or not self._stream.is_accepted
             or any(job.is_accepted for job in self._candidates.jobs)
             or self._awaits_lent_slot()
+            or (self._candidates.awaits_permit and not self._candidates.jobs)
         ):
             self._search_seconds, self._counted_at = 0.0, None
             return None

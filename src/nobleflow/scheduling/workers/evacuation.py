@@ -1,7 +1,7 @@
 """Moves workers away from a process that cannot reach their streams' leaders, or that has no quorum."""
 
 from collections.abc import Callable, Collection
-from itertools import islice
+from itertools import count, islice
 from math import inf
 from typing import Protocol
 
@@ -48,6 +48,7 @@ class Evacuation:
         self._move_worker = move_worker
         self._get_session = get_session
         self._quorum_lost_at = inf
+        self._move_indexes = count()
 
     def review_search(self, job: Job, now: float) -> None:
         """`job` has no leader."""
@@ -65,9 +66,11 @@ class Evacuation:
                 if job.epoch:
                     self._move_job(job, now)
 
-    def review_quorum(self, sessions: Collection[WorkerSession], now: float, *, has_quorum: bool) -> None:
+    def review_quorum(
+        self, sessions: Collection[WorkerSession], now: float, *, has_quorum: bool, is_in_minority: bool
+    ) -> None:
         """No lease moves a worker without a job. It keeps its connection until another router accepts it."""
-        self._quorum_lost_at = inf if has_quorum else min(self._quorum_lost_at, now)
+        self._quorum_lost_at = inf if has_quorum and not is_in_minority else min(self._quorum_lost_at, now)
         if now - self._quorum_lost_at > _MOVE_AFTER_QUORUM_LOSS_SECONDS * self._context.outbox.timeout_factor:
             due_sessions = (
                 session
@@ -75,8 +78,13 @@ class Evacuation:
                 if not session.worker.jobs and now >= session.next_move_at + _IDLE_MOVE_INTERVAL_SECONDS
             )
             for session in list(islice(due_sessions, _IDLE_MOVES_PER_CHECK)):
-                infos = (peer.info for peer in self._membership.list_peers())
-                if any(self._serves_worker(info, session) for info in infos):
+                peers = (peer for peer in self._membership.list_peers() if self._serves_worker(peer.info, session))
+                # The routers of a minority that has a quorum would accept each other's workers.
+                if has_quorum and (
+                    urls := [item.info.worker_url for item in peers if not (item.is_alive or item.is_retired)]
+                ):
+                    self._move_worker(session, urls[next(self._move_indexes) % len(urls)], now)
+                elif not has_quorum and next(peers, None):
                     self._move_worker(session, None, now)
                 else:
                     session.next_move_at = now

@@ -99,6 +99,8 @@ class WorkerRegistry:
         self._silences = SilenceReview()
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
+        self.is_in_minority = False
+        """This process reaches neither the ledger nor most routers, so it gets no new streams."""
         self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
 
     # Connections.
@@ -310,7 +312,9 @@ class WorkerRegistry:
         self._silences.confirm_silences(self.sessions.values(), now)
         self._evacuation.review_silent_leaders(read_at, now)
         if not self.slots.is_draining:
-            self._evacuation.review_quorum(self.sessions.values(), now, has_quorum=self.accepts_workers)
+            self._evacuation.review_quorum(
+                self.sessions.values(), now, has_quorum=self.accepts_workers, is_in_minority=self.is_in_minority
+            )
         for session in self._guests.review_sessions(self.sessions, now):
             self.close_session(session, keeps_jobs=True)
 
