@@ -22,6 +22,7 @@ archive now has its log or two other copies, unless the catalog is corrupt, whic
 
 ## Test
 `tests/simulation/test_journal_erasures.py`: `test_full_disks_keep_the_log_until_two_other_routers_have_stored_the_close`.
+`test_full_disk_keeps_the_log_of_a_segment_that_closed_without_the_third_member` covers one full disk, one lost disk and one absent router.
 
 ## Cost
 While two members' disks are full, a deleted prompt stays in their logs.

@@ -92,21 +92,27 @@ def test_holder_that_was_never_absent_supplies_an_empty_disk_alone():
     cluster.run_until(lambda: is_served(emptied, segment_id))
 
 
+def fail_file_replacements(node):
+    """Until its restart, `node` can write no catalog or snapshot."""
+    storage = node.storage
+    complete_operations = storage.complete_operations
+
+    def fail_at_new_file(queue):
+        operations = storage.batches[queue]
+        index = next((index for index, item in enumerate(operations) if isinstance(item, ReplaceFile)), None)
+        storage.batches[queue] = operations[:index]
+        completion = complete_operations(queue)
+        return completion if index is None else StorageCompletion(queue, "[Errno 28] No space left on device")
+
+    storage.complete_operations = fail_at_new_file
+
+
 def test_deleted_item_is_overwritten_on_a_disk_that_takes_no_new_file():
     cluster = JournalCluster()
     leader, _, full = cluster.nodes
     segment_id = close_segment(cluster, fill_segment(cluster, [PROMPT, b"kept"]))
     cluster.advance_time(LOG_LIFE_SECONDS)
-    complete_operations = full.storage.complete_operations
-
-    def fail_at_new_file(queue):
-        operations = full.storage.batches[queue]
-        index = next((index for index, item in enumerate(operations) if isinstance(item, ReplaceFile)), None)
-        full.storage.batches[queue] = operations[:index]
-        completion = complete_operations(queue)
-        return completion if index is None else StorageCompletion(queue, "[Errno 28] No space left on device")
-
-    full.storage.complete_operations = fail_at_new_file
+    fail_file_replacements(full)
     cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
     cluster.run_until(lambda: not has_payload(full, PROMPT))
 
@@ -232,3 +238,40 @@ def test_full_disks_keep_the_log_until_two_other_routers_have_stored_the_close(f
     cluster.advance_time(15)
     assert [node.journal.get_item_state(segment_id, 1) for node in cluster.nodes] == ["present"] * 3
     assert leader.read_archive(segment_id) == [None, b"kept"]
+
+
+def test_full_disk_keeps_the_log_of_a_segment_that_closed_without_the_third_member():
+    cluster = JournalCluster()
+    leader, full, absent = cluster.nodes
+    segment_id = fill_segment(cluster, [PROMPT])
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    cluster.advance_time(3)
+    absent.crash()
+    fail_file_replacements(full)
+    cluster.commit_entry(segment_id, b"kept")
+    close_segment(cluster, segment_id)
+    cluster.advance_time(60)
+
+    leader.restart(MemoryDisk())
+    full.restart()
+    absent.restart()
+    cluster.advance_time(15)
+    assert [node.journal.get_item_state(segment_id, 1) for node in cluster.nodes] == ["present"] * 3
+
+
+def test_deletion_that_no_disk_has_stored_leaves_the_item_intact():
+    cluster = JournalCluster()
+    leader = cluster.nodes[0]
+    segment_id = close_segment(cluster, fill_segment(cluster, [PROMPT, b"kept"]))
+    cluster.advance_time(LOG_LIFE_SECONDS)
+    for node in cluster.nodes:
+        fail_file_replacements(node)
+        assert not node.journal.delete_archive_item(segment_id, 0)
+    cluster.advance_time(10)
+
+    for node in cluster.nodes:
+        node.restart()
+    cluster.advance_time(5)
+    assert leader.read_archive(segment_id) == [PROMPT, b"kept"]
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    cluster.run_until(lambda: not any(has_payload(node, PROMPT) for node in cluster.nodes))

@@ -9,6 +9,7 @@ from zlib import crc32
 import msgspec
 import numpy as np
 
+from nobleflow.journal.erasures import Erasures
 from nobleflow.journal.records import FILE_HEADER_BYTES, encode_file_header
 from nobleflow.journal.storage import StorageOperation, TruncateFile, WriteFile
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SegmentId
@@ -215,14 +216,14 @@ class Archive:
     def build_erasing_operations(self) -> list[WriteFile]:
         return [WriteFile(self.name, item.offset, bytes(item.size_bytes)) for item in self._obsolete_ranges]
 
-    def build_early_erasing_operations(self) -> list[WriteFile]:
-        """Return the overwrites of erased items that are in the file, which need no free space."""
+    def build_early_erasing_operations(self, erasures: Erasures) -> list[WriteFile]:
+        """Return the overwrites of the erased items of `erasures` that are in the file, which need no free space."""
         return [
             WriteFile(self.name, item.offset, bytes(item.size_bytes))
             for item in self._obsolete_ranges
             if item.offset < self.written_bytes
             and item.items
-            and all(item_index in self.erased_indexes for _, item_index in item.items)
+            and all(index in self.erased_indexes and index in erasures for _, index in item.items)
         ]
 
     def finish_write(self, size_bytes: int, erasing_operation_count: int) -> None:

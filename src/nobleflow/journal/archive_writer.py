@@ -6,7 +6,7 @@ from functools import partial
 
 from nobleflow.journal.archive import Archive
 from nobleflow.journal.catalog import CATALOG_NAME, Catalog, encode_catalog
-from nobleflow.journal.erasures import Erasures
+from nobleflow.journal.erasures import NO_ERASURES, Erasures
 from nobleflow.journal.health import MonitoredStorage
 from nobleflow.journal.snapshot import Snapshot, encode_snapshot, get_snapshot_name
 from nobleflow.journal.storage import DeleteFile, ReplaceFile, StorageOperation
@@ -33,6 +33,8 @@ class ArchiveWriter:
         self.durable_erasures = dict(catalog.erasures)
         self.durable_closed_ids = _find_closed_ids(catalog)
         """Those of `durable_erasures` whose close marker and archive index are on the disk."""
+        self.peer_erasures: dict[SegmentId, Erasures] = {}
+        """What other holders have reported as durable."""
         self._storage = storage
         self._catalog = catalog
         self._write_ahead_log = write_ahead_log
@@ -73,7 +75,7 @@ class ArchiveWriter:
         Snapshots and the catalog follow the archive bytes that they refer to. Items are overwritten only after the
         catalog that lists them as erased or names their new index, or the next boot would take them for corrupt.
         After a failed batch, erased items are overwritten first, because a full disk takes no new catalog. The next
-        boot then asks its peers for them, and gets the erasures.
+        boot then asks its peers for them, and gets the erasures. So a deleted item waits until a peer has the deletion.
 
         Each file costs a sync, so an open segment, whose log has the same items, collects `min_append_bytes` first.
         """
@@ -88,7 +90,9 @@ class ArchiveWriter:
             if len(archive.buffer) <= (0 if is_referenced else min_append_bytes) and not archive.has_obsolete_bytes():
                 continue
             if self._has_failed:
-                deletions += archive.build_early_erasing_operations()
+                expired = Erasures(expired=self._catalog.erasures.get(archive.segment_id, NO_ERASURES).expired)
+                reported = self.peer_erasures.get(archive.segment_id, NO_ERASURES)
+                deletions += archive.build_early_erasing_operations(expired | reported)
             erasures = archive.build_erasing_operations()
             operations += archive.build_operations()
             erasing_operations += erasures

@@ -58,6 +58,8 @@ class ItemEraser:
     def receive_erasures(self, sender: ProcessId, message: ItemsErased) -> None:
         self._store.add_erasures(message.segment_id, message.erasures)
         self._reports.setdefault(message.segment_id, {})[sender] = message.erasures
+        peer_erasures = self._store.writer.peer_erasures
+        peer_erasures[message.segment_id] = peer_erasures.get(message.segment_id, NO_ERASURES) | message.erasures
         if message.has_durable_archive and not is_same_router(sender, self._context.member.process_id):
             self._archive_holder_ids.setdefault(message.segment_id, set()).add(sender)
 
@@ -65,6 +67,8 @@ class ItemEraser:
         if self._context.clock.now >= self._announcement_time:
             self._announcement_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
             self._reports = {key: value for key, value in self._reports.items() if key in self._store.catalog.erasures}
+            for segment_id in self._store.writer.peer_erasures.keys() - self._store.catalog.erasures.keys():
+                del self._store.writer.peer_erasures[segment_id]
             self._pending_checks = {
                 key: value for key, value in self._pending_checks.items() if self._context.clock.now < value[0]
             }
