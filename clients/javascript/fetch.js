@@ -170,7 +170,7 @@ class Call {
 
   #createAttempt = (routerUrl) => {
     let [method, path, body] = [this.#method, this.#path, this.#body];
-    if (this.#ownsKey) this.#headers.set("Nobleflow-Attempt", this.#attemptCount++);
+    if (this.#ownsKey || method === "DELETE") this.#headers.set("Nobleflow-Attempt", this.#attemptCount++);
     let timeoutMs = this.#awaitsWholeAnswer ? null : this.#failover.responseTimeoutMs;
     if (this.#sequenceNumber !== null) {
       timeoutMs = this.#pool.idleTimeoutMs;
@@ -236,7 +236,11 @@ class Call {
   async #handleFailure(error) {
     this.#closure.signal.throwIfAborted();
     this.#reader.abort();
-    if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls, error.retryableStatus))) throw error;
+    if (error instanceof RefusalError || !(await this.#failover.selectNextRouter(error.routerUrls, error.retryableStatus))) {
+      this.#closure.signal.throwIfAborted();
+      this.#isFinished ||= this.#isStreaming; // With the receipt, the application can still resume the stream.
+      throw error;
+    }
     this.#closure.signal.throwIfAborted();
   }
 

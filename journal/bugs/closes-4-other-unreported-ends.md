@@ -11,8 +11,7 @@ retry timeout, or a Python stream that was garbage collected unread.
 **Fix.** The rule of workload-2, and a finalizer in Python. A JavaScript application must still close a stream that it
 stops reading.
 
-**Test.** `test_refusal_is_reported_if_an_earlier_attempt_may_have_a_stream`,
-`test_stream_that_fails_after_the_retry_timeout_is_reported` and `test_garbage_collected_stream_is_reported`.
+**Test.** `test_refusal_is_reported_if_an_earlier_attempt_may_have_a_stream` and `test_garbage_collected_stream_is_reported`.
 
-**Cost.** An application that resumes by hand after the transport's retry timeout needs `background` or its own key. In
-Python, that error waits for one round of the report, about 3.5 s if all routers are silent.
+**Cost.** Reporting a stream that had started broke resuming by hand, so that part was
+[undone](reports-1-outage-cancels-resumable-stream.md).

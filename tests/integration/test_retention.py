@@ -180,3 +180,20 @@ async def test_drain_of_forgotten_routers_lets_their_responses_be_deleted(start_
             await client.responses.delete(stream.receipt)
         with pytest.raises(openai.NotFoundError):
             await client.responses.retrieve(stream.receipt)
+
+
+@pytest.mark.parametrize("header", ["X-Stainless-Retry-Count", "Nobleflow-Attempt"])
+async def test_automatic_repeat_of_a_deletion_succeeds_only_if_the_response_is_gone(
+    start_probe: ProbeFactory, header: str
+) -> None:
+    probe = await start_probe(worker_count=1)
+    url = f"{probe.cluster.router_urls[0]}/v1/responses/{(await store_response(probe, 'text')).document['id']}"
+    other_wallet = await probe.cluster.create_wallet(100)
+
+    async def delete_response(wallet, attempt_index: int) -> int:
+        headers = {"Authorization": f"Bearer {wallet.api_key}", header: str(attempt_index)}
+        async with probe.session.delete(url, headers=headers) as response:
+            return response.status
+
+    assert await delete_response(other_wallet, 1) == 404
+    assert [await delete_response(probe.wallet, index) for index in (0, 1, 0)] == [200, 200, 404]

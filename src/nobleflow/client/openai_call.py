@@ -113,7 +113,7 @@ class OpenAiCall:
 
     def build_attempt(self, router_url: str) -> httpx2.Request:
         method, path, query, body = self._request.method, self._path, self._request.url.params, self._request.content
-        if self._owns_key:
+        if self._owns_key or method == "DELETE":
             self._headers["Nobleflow-Attempt"] = str(self._attempt_count)
             self._attempt_count += 1
         timeout_seconds = math.inf if self.awaits_whole_answer else self.failover.response_timeout_seconds
@@ -188,7 +188,8 @@ class OpenAiCall:
                 self._retry_entry = self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])
             raise error
         if delay_seconds is None or isinstance(error, _RefusedResumptionError):
-            self.is_finished = self._has_given_up = True
+            # With the receipt, the application can still resume the stream.
+            self.is_finished, self._has_given_up = True, self._receipt is None
             raise self.build_final_error() from error  # The SDK's retries would multiply the retry timeout.
         return delay_seconds
 

@@ -79,10 +79,10 @@ async def test_refusal_is_reported_if_an_earlier_attempt_may_have_a_stream(langu
 
 
 @with_both_languages
-async def test_stream_that_fails_after_the_retry_timeout_is_reported(language):
+async def test_stream_that_fails_after_the_retry_timeout_stays_resumable(language):
     async with serve_responses([CUT_STREAM, encode_response(503)]) as router:
         await run_calls(language, [router.url], API_KEY, MODEL.name, Call(stream=True), retry_timeout_seconds=0)
-    assert router.reports == [(CANCEL_PATH, get_first_key(router))]
+    assert get_first_key(router) and router.reports == []
 
 
 @with_both_languages

@@ -176,6 +176,10 @@ class CallAttempt:
         return None
 
 
+def is_automatic_retry(request: Request) -> bool:
+    return any(request.head.headers.get(name, "0") != "0" for name in (_RETRY_COUNT_HEADER, ATTEMPT_HEADER))
+
+
 def _record_refusal(context: ApiContext, outcome_key: str) -> None:
     context.attempt_outcomes.add_outcomes(outcome_key, AttemptOutcomes(refused_at=context.ledger.get_receipt_time()))
 

@@ -18,7 +18,7 @@ from nobleflow.api.openai.response_encoding import (
     build_ended_response,
     build_response,
 )
-from nobleflow.api.openai.retries import CallAttempt
+from nobleflow.api.openai.retries import CallAttempt, is_automatic_retry
 from nobleflow.api.request_body import read_json_body
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
@@ -169,6 +169,8 @@ async def delete_response(request: Request) -> Response:
     was_found = await _find_stream(query_stream(request, receipt, wallet_id, cancels=True))
     # The deletion of an earlier request that got 503 may hide the stream and still not be durable.
     await _find_stream(query_stream(request, receipt, wallet_id, deletes=True))
+    if not was_found and is_automatic_retry(request):  # Its first attempt may have deleted the stream.
+        was_found = not await _find_stream(query_stream(request, receipt, None))
     if not was_found:
         raise build_not_found_error(receipt)
     return build_json_response({"id": receipt, "object": "response.deleted", "deleted": True})
