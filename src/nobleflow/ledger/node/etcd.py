@@ -102,6 +102,16 @@ class EtcdClient:
                 await self._call("cluster/member/remove", {"ID": item["ID"]}, _MEMBERSHIP_TIMEOUT_SECONDS)
         await self._call("cluster/member/add", {"peerURLs": peer_urls}, _MEMBERSHIP_TIMEOUT_SECONDS)
 
+    async def is_leader(self) -> bool:
+        response = await self._call("maintenance/status", {}, _MEMBERSHIP_TIMEOUT_SECONDS)
+        return bool(response.get("leader") == response["header"]["member_id"])
+
+    async def transfer_leadership(self, target: Member, *, timeout_seconds: float) -> None:
+        """Only the leader accepts this request. It does nothing while `target` is not a started member."""
+        for item in (await self._call("cluster/member/list", {}, timeout_seconds))["members"]:
+            if item.get("name") == target.name:
+                await self._call("maintenance/transfer-leadership", {"targetID": item["ID"]}, timeout_seconds)
+
     async def has_cluster_version(self) -> bool:
         """A new cluster reports a placeholder until all members have responded, and Patroni exits on reading it."""
         async with asyncio.timeout(1), self._session.get(f"{self._url}/version") as response:

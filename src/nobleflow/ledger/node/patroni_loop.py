@@ -37,6 +37,7 @@ _HISTORY_QUERY = """SELECT name, pg_read_file('pg_wal/' || name || '.history')
 _END_OF_WAL_QUERY = """SELECT current_setting('primary_conninfo') <> ''
     OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval')"""
 _POSITION_QUERY = "SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint"
+_RETAINED_WAL_QUERY = "SELECT pg_size_bytes(current_setting('wal_keep_size'))"
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +80,8 @@ class LedgerHa(Ha):  # type: ignore[misc]
         self._lock_version: str | None = None
         self._failover_deadline = 0.0
         self._written_sync_version: str | None = None
+        self._disconnection_sync_version: str | None = None
+        self._disconnection_position = 0
         self._set_sync_value = self.dcs.set_sync_state_value
         self.dcs.set_sync_state_value = self._write_sync_value
 
@@ -94,10 +97,37 @@ class LedgerHa(Ha):  # type: ignore[misc]
         """
         sync = self.cluster.sync
         if sync.version == self._written_sync_version:
-            super().process_sync_replication()
+            if not self._must_keep_standbys():
+                super().process_sync_replication()
         elif self.dcs.write_sync_state(sync.leader, sync.voters, 0, version=sync.version):
             self.state_handler.sync_handler.reset_state()
             self.wakeup()
+
+    def _must_keep_standbys(self) -> bool:
+        """Return whether all synchronous standbys are disconnected, one may return, and no other one has caught up.
+
+        Removing them would release no commit, and would leave no node that may replace this primary.
+        """
+        sync, server = self.cluster.sync, self.state_handler
+        # A standby that has stopped cannot join before its removal.
+        standbys = [member for member in self.cluster.members if member.is_running and sync.matches(member.name)]
+        if not standbys or not sync.leader_matches(server.name):
+            return False
+        connected_names = server.sync_handler.current_state(self.cluster).active
+        if any(sync.matches(name) for name in connected_names):
+            self._disconnection_sync_version = None
+            return False
+        # A standby that needs deleted WAL is cloned only after its removal.
+        [(retained_bytes,)] = server.query(_RETAINED_WAL_QUERY)
+        if all(server.last_operation() - (member.lsn or 0) > retained_bytes for member in standbys):
+            return False
+        if self._disconnection_sync_version != sync.version:
+            self._disconnection_sync_version, self._disconnection_position = sync.version, server.last_operation()
+            logger.warning("keeping disconnected standbys=%s until another standby has caught up", sync.voters)
+        return not any(
+            row["application_name"] in connected_names and (row["flush_lsn"] or 0) >= self._disconnection_position
+            for row in server.pg_stat_replication()
+        )
 
     def _write_sync_value(self, value: str, version: str | None = None) -> Any:
         self._written_sync_version = None

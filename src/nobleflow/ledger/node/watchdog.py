@@ -19,6 +19,7 @@ import asyncpg
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.etcd import EtcdClient
+from nobleflow.ledger.node.etcd_leadership import watch_etcd_leadership
 from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER, SUPERUSER
@@ -49,6 +50,11 @@ class Watchdog:
         self._stall_detector = StallDetector()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(watch_etcd_leadership(self._config, self._session, self._etcd))
+            tasks.create_task(self._watch_primaries())
+
+    async def _watch_primaries(self) -> None:
         while True:
             leader = next((node for node in self._config.members if node.name == self._state.leader.value), None)
             if leader is None:
@@ -67,16 +73,21 @@ class Watchdog:
     async def _watch_commits(self, leader: Member) -> None:
         detector = self._stall_detector
         detector.reset_samples()
+        loop, response_seconds = asyncio.get_running_loop(), 0.0
         while leader != self._config.member:
-            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            # The detector counts a sample with a response as SAMPLE_INTERVAL_SECONDS, whatever its latency.
+            await asyncio.sleep(max(0.0, SAMPLE_INTERVAL_SECONDS - response_seconds))
+            request_time = loop.time()
             statuses = await fetch_statuses(self._session, [leader], STATUS_TIMEOUT_SECONDS)
+            response_seconds = loop.time() - request_time if statuses else 0.0
             if not detector.is_schema_migrated and any(status.service is None for status in statuses.values()):
                 with contextlib.suppress(ConfigError, *_POSTGRES_ERRORS):
                     detector.is_schema_migrated = await self._is_schema_migrated(leader)
             state = self._state
             if state.leader.value != leader.name or self._config.member.name not in state.standby_names:
                 detector.reset_samples()
-            elif self._status.has_primary_contact:
+            elif self._silence_seconds < FAILURE_TIMEOUT_SECONDS:
+                # `_watch_leader` handles a longer silence, so one of the two applies at every latency.
                 detector.record_sample(self._status.service, statuses.get(leader.name))
             self._status.has_stalled_primary = detector.is_stalled
             with contextlib.suppress(*REQUEST_ERRORS):
