@@ -16,10 +16,9 @@ holder, or its tombstone. Two facts fence a copy:
 | A receipt is settled or past retention, and the committed log lacks its END | `FindFinishedReceipts` | A member that has restarted resumes no stream before the answer. |
 
 Each wait ends after 1.5 s, because streams must advance during an outage of the ledger. A later answer still fences the copy.
-There are two exceptions. After a restart or an absence of 3 s, the first wait lasts while a member is missing. The second has no
-timeout for a log of format 1 or 2.
+The second has no timeout for a log of format 1 or 2.
 
-An obsolete member tells each candidate, which then fences itself. A drain ignores fenced copies.
+A drain ignores fenced copies.
 
 A later leader of the same log may have settled the receipt, so a leader confirms its leadership before it fences itself.
 A receipt that a restore has lost, or that `ledger release` has freed, is no evidence: its stream may still run.
@@ -35,6 +34,6 @@ A receipt that a restore has lost, or that `ledger release` has freed, is no evi
 
 ## Cost
 While the ledger answers, a restarted member's takeover takes one more round trip to it. Otherwise streams stall for up to
-1.5 s more for each wait, or in the two exceptions until it returns. Time not measured on real processes.
+1.5 s more for each wait, or with such a log until it returns. Time not measured on real processes.
 
 `ledger release` of 0.3.0 released a whole segment. If such a segment is still open at the upgrade, it needs `force-close`.

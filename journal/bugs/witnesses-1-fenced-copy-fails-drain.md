@@ -1,5 +1,7 @@
 # witnesses-1: a router with a fenced copy could not stop gracefully
 
+Status: open
+
 ## Found
 witnesses-1, a lead that a maintainer of the journal (a model) reproduced on real processes.
 
@@ -12,11 +14,13 @@ The drain waited for an election and a resignation, which a [fenced copy](../led
 segment, only leaders fenced themselves, so the last member campaigned forever.
 
 ## Fix
-The drain ignores fenced copies. A `VoteReply` says that its sender is obsolete, which fences the candidate too.
+Partly fixed. The drain ignores fenced copies. The last member of an obsolete segment is not fenced, and still exits with 1.
+Passing the fence to it in a `VoteReply` caused [absences-1](absences-1-obsolete-flag-fences-current-members.md), and was undone.
 
 ## Test
 `tests/integration/test_ledger_fences.py`: `test_router_with_a_fenced_copy_exits_with_0`. `tests/simulation/test_ledger_fences.py`:
-`test_copy_of_a_force_closed_segment_does_not_delay_a_drain` and `test_obsolete_segment_does_not_prevent_a_graceful_exit`.
+`test_copy_of_a_force_closed_segment_does_not_delay_a_drain`. The expected failure in `tests/known_issues/test_journal_issues.py`:
+`test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit`.
 
 ## Cost
-One optional field in `VoteReply`.
+None.

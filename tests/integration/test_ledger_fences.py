@@ -30,7 +30,7 @@ async def assert_no_cancellation(probe, stream, routers):
         await asyncio.sleep(0.1)
 
 
-async def force_close_without_two_members(probe, survivor_index, *, is_ledger_available=True):
+async def force_close_without_two_members(probe, survivor_index):
     """Return the stream, the survivor, which is down again, and the two other members, which have resumed."""
     cluster, stream = probe.cluster, await probe.start_stream(ENDLESS)
     paused_routers = await list_replicas(probe, stream)
@@ -47,7 +47,7 @@ async def force_close_without_two_members(probe, survivor_index, *, is_ledger_av
 
     try:
         await wait_until(is_closed, 60, interval_seconds=0.2)
-        await cluster.kill([survivor] if is_ledger_available else [survivor, *cluster.ledger_nodes])
+        await cluster.kill([survivor])
         await partition.heal()
     finally:
         for router in paused_routers:
@@ -85,13 +85,6 @@ async def test_backups_of_all_members_do_not_continue_a_settled_stream(start_pro
 
     await assert_no_cancellation(probe, stream, cluster.routers)
     assert (await probe.create_stream(5).wait_for_end())["event"] == "done"
-
-
-async def test_force_closed_stream_gets_no_second_ending_without_the_ledger(start_probe):
-    probe = await start_probe(worker_count=1, network_faults=True)
-    stream, _, routers = await force_close_without_two_members(probe, 1, is_ledger_available=False)
-
-    await assert_no_cancellation(probe, stream, routers)
 
 
 async def test_router_with_a_fenced_copy_exits_with_0(start_probe):

@@ -13,6 +13,7 @@ from tests.simulation.test_journal_identities import Scenario
 from tests.simulation.test_ledger_fences import (
     can_end_again,
     expire_stream_without_one_member,
+    force_close_without_two_members,
     get_phase,
     restore_former_members,
 )
@@ -168,3 +169,24 @@ def test_exits_2_closed_segment_keeps_a_copy_after_concurrent_exits_of_its_holde
         cluster.advance_time(15)
 
     assert count_copies() >= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: only the ledger knows of the `force-close`")
+def test_open_9_force_closed_segment_gets_no_second_ending_without_the_ledger():
+    with check_setup():
+        cluster, client, _, returned_routers = force_close_without_two_members("pause", 0, is_ledger_available=False)
+        has_second_ending = can_end_again(cluster, client, returned_routers)
+
+    assert not has_second_ending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="witnesses-1: the last member is never fenced")
+def test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit():
+    for router_index in range(3):
+        with check_setup():
+            cluster, _ = expire_stream_without_one_member()
+            for router in cluster.routers:
+                router.start()
+            cluster.advance_time(10)
+
+        stop_gracefully(cluster, cluster.routers[router_index])

@@ -143,7 +143,7 @@ def test_open_stream_continues_after_a_restart_of_all_members(ledger_fault):
 
 
 @pytest.mark.parametrize("lost_index", [0, 1], ids=["leader lost", "follower lost"])
-def test_two_paused_members_without_the_third_continue_when_the_ledger_returns(lost_index):
+def test_two_paused_members_continue_without_the_ledger_and_the_third(lost_index):
     cluster, client, members = start_stream(3)
     client.disconnect()
     cluster.lose_router(members.pop(lost_index))
@@ -154,7 +154,7 @@ def test_two_paused_members_without_the_third_continue_when_the_ledger_returns(l
     for router in members:
         router.resume()
 
-    assert_wait_for_ledger(cluster, client, members[0])
+    assert_resumption(cluster, client, members[0])
 
 
 @pytest.mark.parametrize("fault", ["pause", "crash"])
@@ -170,22 +170,6 @@ def test_three_members_continue_without_the_ledger_after_a_time_without_a_quorum
         router.resume() if fault == "pause" else router.start()
 
     assert_resumption(cluster, client, leader)
-
-
-@pytest.mark.parametrize("survivor_index", [0, 1], ids=["leader survives", "follower survives"])
-@pytest.mark.parametrize("fault", ["pause", "partition"])
-def test_force_closed_segment_gets_no_second_ending_without_the_ledger(fault, survivor_index):
-    cluster, client, _, routers = force_close_without_two_members(fault, survivor_index, is_ledger_available=False)
-
-    assert not can_end_again(cluster, client, routers)
-
-    for router in routers:  # Each pause causes an election, and is too short to count as another absence.
-        router.pause()
-        cluster.advance_time(1)
-        router.resume()
-        assert not can_end_again(cluster, client, routers)
-    cluster.ledger.outage_started_at = None
-    assert not can_end_again(cluster, client, routers)
 
 
 def mark_logs_as_format_2(router):
@@ -295,17 +279,3 @@ def test_copy_of_a_force_closed_segment_does_not_delay_a_drain(is_restarted):
         stop_gracefully(cluster, router)
 
     assert cluster.events.now - start_time < 8
-
-
-@pytest.mark.parametrize("router_index", range(3))
-def test_obsolete_segment_does_not_prevent_a_graceful_exit(router_index):
-    cluster, client = expire_stream_without_one_member()
-    for router in cluster.routers:
-        router.start()
-    cluster.advance_time(10)
-
-    stop_gracefully(cluster, cluster.routers[router_index])
-
-    cluster.routers[router_index].start()
-    assert not can_end_again(cluster, client, cluster.routers)
-    assert cluster.is_ready()

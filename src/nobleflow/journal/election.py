@@ -98,7 +98,7 @@ class Election:
             self.reset_timer()
         elif is_granted and self._is_ranking():
             self._pre_votes = None
-        status = replica.is_recovering(), replica.context.storage.can_write_log(), replica.is_obsolete
+        status = replica.is_recovering(), replica.context.storage.can_write_log()
         reply = VoteReply(*replica.get_envelope(), request.is_pre_vote, request.boot_id, is_granted, *status)
         replica.send_message(sender, reply)
         # The sender has no leader now, so it may grant a pre-vote that it refused a moment ago.
@@ -109,7 +109,6 @@ class Election:
 
     def receive_reply(self, sender: ProcessId, reply: VoteReply) -> None:
         replica = self._replica
-        replica.is_obsolete |= reply.is_obsolete
         votes = self._pre_votes if reply.is_pre_vote else self._votes
         is_current = reply.term == replica.log.term and reply.candidate_boot_id == replica.boot_id
         if votes is None or not is_current or not reply.is_granted:

@@ -45,7 +45,6 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, build_segment_id
 
 HEARTBEATS_PER_ELECTION_TIMEOUT = 5
-_ABSENCE_REVIEW_INTERVAL_SECONDS = 0.25
 
 
 class Journal:
@@ -123,7 +122,7 @@ class Journal:
             self._inventory,
         )
         self._scrubber = Scrubber(context, store)
-        self._heartbeat_time = self._absence_review_time = 0.0
+        self._heartbeat_time = 0.0
         self._last_segment_id: SegmentId | None = None
 
     def open_segment(
@@ -466,10 +465,6 @@ class Journal:
             for replica in self._dispatcher.heartbeats.send_heartbeats():
                 replica.send_periodic_messages()
                 self._replica_set.apply_eagerly(replica)
-        if context.clock.now >= self._absence_review_time:
-            self._absence_review_time = context.clock.now + _ABSENCE_REVIEW_INTERVAL_SECONDS
-            for replica in self._replicas.values():
-                replica.review_absence()
         for replica in self._replicas.values():
             if replica.leadership is not None:
                 replica.leadership.check_fence()

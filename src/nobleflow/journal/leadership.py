@@ -49,7 +49,6 @@ class Progress:
     """The highest index that the follower acknowledged while it was not recovering (restart rule 2)."""
     is_probing: bool = False
     """While set, the follower gets only empty appends, until it confirms `next_index - 1`."""
-    has_accepted_append: bool = False
     is_serving: bool = False
     can_commit: bool = False
     """Like `is_serving`, but its disk need only take writes."""
@@ -158,9 +157,7 @@ class Leadership:
         commit_index = indexes[-1] if is_forced else indexes[-2]
         if commit_index < self.first_index or commit_index <= self._replica.commit_index:
             return
-        self._is_commit_deferred = not is_forced and (
-            self._context.fences.awaits_ledger(self.absence_ended_at) or self._replica.absence.may_hide_forced_close()
-        )
+        self._is_commit_deferred = not is_forced and self._context.fences.awaits_ledger(self.absence_ended_at)
         if self._is_commit_deferred or self._replica.is_fenced():
             return
         if not is_forced and (pending := self._log.get_pending_configuration()):
@@ -303,10 +300,6 @@ class Leadership:
     def count_serving_members(self) -> int:
         return 1 + sum(progress.is_serving for progress in self._followers.values())
 
-    def count_responsive_followers(self) -> int:
-        """Count those that have accepted an append in this term, and have not been silent since."""
-        return sum(progress.has_accepted_append and not progress.is_probing for progress in self._followers.values())
-
     def count_resigned_followers(self) -> int:
         """A follower counts until its next boot has recovered."""
         return sum(progress.has_resigned or progress.is_latest_term for progress in self._followers.values())
@@ -344,7 +337,7 @@ class Leadership:
             progress.next_index = reply.matched_index + 1
             progress.is_probing = reply.is_congested
         progress.acknowledged_index = reply.durable_index
-        progress.boot_id, progress.has_accepted_append = reply.boot_id, True
+        progress.boot_id = reply.boot_id
         if reply.boot_id == progress.catch_up_boot_id and not reply.is_recovering:
             progress.is_latest_term = False
         if reply.has_resigned and not reply.is_recovering:

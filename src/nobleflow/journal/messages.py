@@ -143,8 +143,6 @@ class VoteReply(ReplicaMessage, tag="jw"):
     is_granted: bool
     is_recovering: bool
     is_durable: bool
-    is_obsolete: bool = False
-    """As in `Replica`. Without it, the last member that is not fenced would campaign forever."""
 
 
 class TransferLeadership(ReplicaMessage, tag="jt"):

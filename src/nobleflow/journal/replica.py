@@ -6,7 +6,6 @@ from math import inf
 from nobleflow.journal.boots import Incarnations, raise_incarnation
 from nobleflow.journal.context import Context
 from nobleflow.journal.election import Election
-from nobleflow.journal.fences import AbsenceTracker
 from nobleflow.journal.health import MIN_ABSENCE_SECONDS
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.leadership import Leadership
@@ -65,8 +64,7 @@ class Replica:
         """A forced leader discarded entries that this member has applied. Only the archive can bring it back."""
         self.is_force_requested = False
         self.is_obsolete = False
-        """The ledger has settled a stream whose end this log lacks, or that of another member when it led."""
-        self.absence = AbsenceTracker(context.fences, context.clock, has_restarted=not self._is_named_boot())
+        """The ledger has settled a stream whose end this log lacks."""
         self.excluding_configuration: VoterConfiguration | None = None
         """A committed configuration without this member, which must then drop its copy."""
         self.has_resigned = False
@@ -105,14 +103,6 @@ class Replica:
 
     def has_recent_leader(self) -> bool:
         return self.context.clock.now - self._leader_heard_at < MIN_ABSENCE_SECONDS
-
-    def review_absence(self) -> None:
-        if self.leadership is None:
-            contact_time, member_count = self._leader_heard_at, self.count_serving_members()
-        else:
-            contact_time = self.context.clock.now - self.leadership.get_quorum_silence_seconds()
-            member_count = 1 + self.leadership.count_responsive_followers()
-        self.absence.record_contact(contact_time, has_all_members=member_count > len(self.peer_ids))
 
     def can_resign(self) -> bool:
         """Return whether there is a leader that would accept a resignation."""
