@@ -13,5 +13,5 @@
 
 **Test.** `test_idle_workers_leave_two_routers_that_are_cut_off_together_without_the_ledger`.
 
-**Cost.** If most routers and the ledger are really down, idle workers try them about every 5 s. A stream on the
-minority's side finds no idle replacement there.
+**Cost.** If most routers and the ledger are really down, idle workers try them about every 5 s. A minority that has open
+streams [keeps its workers](minority-1-minority-sends-away-replacements.md).

@@ -9,7 +9,7 @@ credits for 400 tokens, or 800 with `background`.
 for the client that had gone.
 
 **Fix.** Routers also share when an attempt was last refused. A streaming or `background` retry leaves a stream that is
-being read only within 65 s of that.
+being read only within 10 s of that.
 
 **Failed attempts and rejected options.** Recording the completion of streaming calls would not cover an earlier call
 that was closed.
@@ -17,4 +17,4 @@ that was closed.
 **Test.** `test_streaming_retry_joins_its_own_attempt_that_a_proxy_still_acknowledges`.
 
 **Cost.** Three small messages for each refused keyless SDK attempt. Without a refusal, overlapping identical streaming
-calls can share an answer (open-11). After one, this bug remains, as part of trace-2.
+calls can share an answer (open-11). After one, this bug remains, as minority-2.

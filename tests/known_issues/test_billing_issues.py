@@ -224,3 +224,22 @@ def test_charges_3_call_pays_once_if_its_first_attempt_arrives_between_two_retri
         cluster.advance_time(10)
 
     assert get_wallet_amounts(cluster) == (20, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="minority-2: the retry is taken for the refused call's")
+def test_minority_2_retry_after_a_refused_identical_call_joins_its_own_attempt_behind_a_proxy():
+    with check_setup():
+        cluster = SimulatedCluster().start()
+        request, process = cluster.build_request(api="chat", is_sdk=True, answer_length=60), cluster.list_processes()[0]
+        refused_call = RESPONSE_CLASSES["chat"](process, request.encode_creation(0), handle_update=lambda _: None)
+        cluster.run_until(lambda: refused_call.error)
+        cluster.add_worker()
+        cluster.advance_time(2)
+        proxied_attempt = cluster.send_request(request)
+        cluster.advance_time(1)
+
+        RESPONSE_CLASSES["chat"](process, request.encode_creation(1), handle_update=lambda _: None)
+        cluster.advance_time(10)
+        assert proxied_attempt.end
+
+    assert get_wallet_amounts(cluster) == (60, 0)

@@ -6,8 +6,11 @@ import pytest
 
 from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
-from nobleflow.protocol.ledger import Revocations
+from nobleflow.protocol.ledger import Deposit, Revocations
 from tests.integration.conftest import start_probe  # noqa: F401
+from tests.integration.ledger.conftest import postgres_database, superuser_dsn  # noqa: F401
+from tests.integration.ledger.support import LINK_OPTIONS, Client, run_ledger, run_service
+from tests.integration.ledger.test_rollbacks import copy_database
 from tests.integration.test_billing import MAX_TOKENS, proxy  # noqa: F401
 from tests.integration.test_wrong_clocks import settle_after_revocation
 from tests.known_issues.setup_checks import check_setup
@@ -43,3 +46,20 @@ async def test_unread_8_two_routers_beyond_a_partition_refuse_a_revoked_key(tmp_
         await router.sync.pull_from_routers()
 
     assert router.revocations.is_key_revoked("alice", "key") or not router.revocations.is_current(time.monotonic())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="markers-1: a service reports only its own markers")
+async def test_markers_1_lost_deposit_through_another_service_is_reported(postgres_database, allocate_port):  # noqa: F811
+    with check_setup():
+        database, port = postgres_database, allocate_port()
+        async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+            async with run_service(database.create_storage(), port):
+                await client.create_wallets(["alice"], 100)
+                backup = await copy_database(database)
+                async with run_ledger(database.create_storage(), allocate_port()) as other_client:
+                    await other_client.execute(Deposit("alice", "lost", 500))
+                await client.get_wallets(["alice"])
+            async with run_service(backup.create_storage(), port):
+                await client.get_wallets(["alice"])
+
+    assert client.rollback_count == 1

@@ -223,3 +223,24 @@ def test_idle_workers_leave_two_routers_that_are_cut_off_together_without_the_le
     cluster.advance_time(25)
 
     assert sum(len(router.processes[0].core.get_worker_sessions()) for router in majority) == 2
+
+
+def test_minority_without_the_ledger_keeps_its_idle_workers_while_it_has_an_open_stream():
+    cluster = SimulatedCluster(router_count=5).start()
+    worker = cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(2)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=800, max_tokens=800)
+    cluster.run_until(lambda: client.token_ids)
+    member_ids = cluster.routers[0].processes[0].core.stream_service.find_members(client.receipt)
+    minority = [cluster.network.processes[member_id].router for member_id in member_ids[:2]]
+    cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(2)
+
+    for router in minority:
+        cluster.isolate_router(router, set(cluster.routers) - set(minority))
+        router.processes[0].core._ledger.get_outage_seconds = lambda: 60
+    cluster.advance_time(20)
+    worker.drop()
+    cluster.run_until(lambda: client.end, timeout_seconds=60)
+
+    assert client.end == ("length", 800)

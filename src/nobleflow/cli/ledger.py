@@ -42,7 +42,7 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_secrets, watch_secrets
 from nobleflow.network.tasks import run_background_tasks
-from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
+from nobleflow.network.tls import create_operator_context, create_server_context, require_tls_outside_loopback
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import Audit, GetReceipts, ReleaseReceipt
 
@@ -172,5 +172,6 @@ def _load_certificate(
         assert context is not None
         installer = CertificateInstaller(context, *files, ca_file, copy_paths)
     if not copy_paths:
+        create_operator_context(ca_file)  # An unreadable file would otherwise refuse every renewal.
         accept_initial_files(files, accepted_files)
     return context, [partial(watch_certificates, files, installer.load_files, accepted_files)]

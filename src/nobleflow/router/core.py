@@ -511,7 +511,10 @@ class RouterCore:
         peers = [peer for peer in self._membership.list_peers() if not peer.is_retired]
         local_id = self._outbox.local_id
         alive_count = count_routers((local_id, *(peer.info.process_id for peer in peers if peer.is_alive)))
-        return 2 * alive_count <= count_routers((local_id, *(peer.info.process_id for peer in peers)))
+        if 2 * alive_count >= count_routers((local_id, *(peer.info.process_id for peer in peers))):
+            return False
+        loads = self._build_load(), *(peer.load for peer in peers if peer.is_alive)
+        return not any(load.stream_count for load in loads)
 
     def _detect_pause(self, now: float) -> None:
         """Clients may have left while this process did not run, and their workers' backlog may be read first."""

@@ -10,6 +10,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
+from nobleflow.cli.ledger import _load_certificate
 from nobleflow.localcluster.certificates import CertificateAuthority, Certificates
 from nobleflow.network import certificates
 from nobleflow.network.certificates import CertificateInstaller, RenewalValidator, watch_certificates
@@ -127,3 +128,9 @@ def test_renewal_without_the_only_address_is_refused(tmp_path, address):
     renew_certificate(files)
     with pytest.raises(ConfigError, match=rf"previous_names=\['{address}'\]"):
         validator.validate_files()
+
+
+def test_ledger_service_does_not_start_with_a_missing_ca_file(tmp_path: Path) -> None:
+    files = create_certificates(tmp_path / "current")
+    with pytest.raises(ConfigError, match=r"missing\.pem"):
+        _load_certificate(files.cert_file, files.key_file, tmp_path / "missing.pem", None)

@@ -35,8 +35,8 @@ from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo, StreamS
 
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
 _SDK_TIMEOUT_SECONDS = 600.0
-_MAX_RETRY_DELAY_SECONDS = 65.0
-"""The SDKs follow a `Retry-After` of up to 60 s."""
+_MAX_RETRY_DELAY_SECONDS = 10.0
+"""Our `Retry-After` is 1 s, and without one the SDKs wait up to 8 s."""
 _VERIFICATION_INTERVAL_SECONDS = 0.15
 _VERIFICATION_QUERY_COUNT = 5
 _CLOCK_ERROR_SECONDS = 0.5

@@ -100,7 +100,7 @@ class WorkerRegistry:
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
         self.is_in_minority = False
-        """This process reaches neither the ledger nor most routers, so it gets no new streams."""
+        """This process reaches neither the ledger nor most routers, and its side has no open stream."""
         self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
 
     # Connections.
