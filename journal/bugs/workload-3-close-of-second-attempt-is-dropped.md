@@ -8,8 +8,8 @@ The credits of 13 of 184 stayed reserved.
 **Cause.** A repeated attempt attaches two readers in turn, and a close between them does not cancel. The transports did
 not report the close of a non-streaming call either.
 
-**Fix.** They now do ([workload-2](workload-2-non-streaming-close-is-not-reported.md)). The router is unchanged, so a
-program that is killed in that interval still keeps its credits reserved for 5 minutes.
+**Fix.** They now do ([workload-2](workload-2-non-streaming-close-is-not-reported.md)). The router's part is
+[reports-4](reports-4-javascript-abort-of-second-attempt.md).
 
 **Test.** `tests/unit/client/test_close_reports.py`.
 

@@ -1,9 +1,12 @@
 """A request to cancel is final, and a close cancels exactly if the stream has no other reader 2 s later."""
 
+import asyncio
+
 import pytest
 
+from nobleflow.api.openai.retries import CallAttempt
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
-from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.clients import RESPONSE_CLASSES, Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.responses import NativeResponse
 from tests.simulation.test_billing_readers import WHOLE_ANSWER, create_cluster
@@ -227,3 +230,20 @@ def test_transport_that_leaves_a_silent_router_during_the_prefill_is_not_cancell
     cluster.run_until(lambda: client.is_finished)
 
     assert client.end == ("stop", 20)
+
+
+def test_close_between_two_readers_of_a_repeated_attempt_releases_its_credits(monkeypatch):
+    cluster, fetch_summary = create_cluster(), CallAttempt._fetch_summary
+    request = cluster.build_request(api="chat", is_streaming=False, answer_length=190, **TRANSPORT_FIELDS)
+
+    async def close_during_query(*arguments, **options):
+        response.close()
+        await asyncio.sleep(0.1)
+        return await fetch_summary(*arguments, **options)
+
+    monkeypatch.setattr(CallAttempt, "_fetch_summary", close_during_query)
+    process = cluster.routers[0].processes[0]
+    response = RESPONSE_CLASSES["chat"](process, request.encode_creation(1), handle_update=lambda _: None)
+    cluster.advance_time(8)
+
+    assert cluster.ledger.list_accepted_receipts() and not cluster.ledger.count_open_reservations()

@@ -21,8 +21,8 @@ class Request:
     path_parameters: dict[str, str]
     body_bytes: int = 0
     """Set once the body is read."""
-    first_reader: tuple[str, int] | None = None
-    """The receipt and the id of a reader that has seen the acceptance, and has detached without a response."""
+    first_reader: tuple[str, int, bool] | None = None
+    """The receipt, id and `cancels_on_close` of a reader that has detached after the acceptance, without a response."""
     record_refusal: Callable[[], None] = lambda: None
     """Called before an error response."""
 

@@ -175,7 +175,7 @@ class RequestSink(_ConnectionSink):
         """Detach the reader of a request that may attach another."""
         if self._reader is not None:
             if self.first_reader_id is None:
-                self._request.first_reader = receipt, self._reader.reader_id
+                self._request.first_reader = receipt, self._reader.reader_id, self._reader.cancels_on_close
             self._reader.close(has_successor=True)
         self._complete()
 

@@ -36,8 +36,12 @@ WHOLE_ANSWER_HEDGE_SECONDS = 10.0
 _RETRY_WINDOW_SECONDS = 10.0
 """The SDK waits at most 8 s before it repeats a call that got no response."""
 _CLOSE_TIMEOUT_SECONDS = 1.0
+_SECONDS_PER_REPORT = 0.02
+"""Each report may need a TLS handshake, so many need a longer timeout."""
 _REPORT_HEDGE_SECONDS = 0.25
 """An unanswered report then also goes to the next router, so that several fit in `_CLOSE_TIMEOUT_SECONDS`."""
+_MAX_HEDGED_REPORTS = 32
+"""With more reports in flight, a late answer may be due to this process's own TLS handshakes."""
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 
 _ReadResult = httpx2.Response | list[bytes] | None
@@ -45,6 +49,8 @@ _ReadResult = httpx2.Response | list[bytes] | None
 
 _close_reports: set["_CloseReport"] = set()
 """The unfinished reports of all transports and event loops."""
+_reporting_tasks: set[object] = set()
+"""The tasks of those that are being sent."""
 
 
 class TransportOptions(TypedDict, total=False):
@@ -133,6 +139,7 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
             for stream, loop in self._streams.copy().items():
                 if loop is asyncio.get_running_loop():
                     stream.start_closing()
+            await asyncio.sleep(0)  # The report of a stream that was just garbage collected is only scheduled.
             await _finish_reports([report for report in _close_reports.copy() if report.client is client])
         finally:
             await client.aclose()
@@ -175,7 +182,8 @@ async def _finish_reports(reports: list["_CloseReport"]) -> None:
         report.skip_delay()
     try:
         if reports:
-            await asyncio.wait([report.task for report in reports], timeout=_CLOSE_TIMEOUT_SECONDS)
+            timeout_seconds = max(_CLOSE_TIMEOUT_SECONDS, len(reports) * _SECONDS_PER_REPORT)
+            await asyncio.wait([report.task for report in reports], timeout=timeout_seconds)
     finally:
         for report in reports:
             report.discard()
@@ -218,9 +226,10 @@ async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2
     """Send `requests` in turn until `_send_report` returns True. A slow one stays open beside the next."""
     unsent_requests = deque(requests)
     tasks: set[asyncio.Task[bool]] = set()
+    _reporting_tasks.add(current_task := asyncio.current_task())
     try:
         while unsent_requests or tasks:
-            if unsent_requests:
+            if unsent_requests and (not tasks or len(_reporting_tasks) <= _MAX_HEDGED_REPORTS):
                 tasks.add(asyncio.create_task(_send_report(client, unsent_requests.popleft())))
             timeout_seconds = _REPORT_HEDGE_SECONDS if unsent_requests else None
             done_tasks, tasks = await asyncio.wait(tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
@@ -228,6 +237,7 @@ async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2
                 return True
         return False
     finally:
+        _reporting_tasks.discard(current_task)
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

@@ -142,6 +142,8 @@ class StreamSummary(Struct, array_like=True, gc=False):
     """Only in a leader's answer to a query: a verified client reads the open stream."""
     has_unverified_reader: bool = False
     """Likewise: the stream has readers, but none is verified."""
+    verified_at: float = 0.0
+    """Likewise: when `has_reader` last became true, on that leader's monotonic clock."""
 
     def get_payment(self) -> tuple[str | None, int]:
         """Return the payee and the amount: the holder of the last epoch of a done stream earns its own tokens."""

@@ -40,6 +40,7 @@ class StreamSink(Protocol):
 class ReaderControl(Protocol):
     is_started: bool
     reader_id: int
+    cancels_on_close: bool
 
     def pause(self) -> None:
         """Stop tokens and keepalives while the client's buffer is full. The reader stays attached."""
@@ -69,7 +70,7 @@ class StreamServicePort(Protocol):
 
     def read_stream(self, receipt: str, wallet_id: str | None, next_offset: int, sink: StreamSink) -> ReaderControl: ...
 
-    def report_missed_receipt(self, receipt: str, first_reader_id: int) -> None:
+    def report_missed_receipt(self, receipt: str, first_reader_id: int, cancels: bool) -> None:
         """The client of that reader, which has detached, has left before any response."""
 
     def count_workers(self, model: str) -> int:

@@ -395,7 +395,12 @@ class StreamLeader:
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
             if self.state.end is None and not self._subscriptions.is_empty:
                 is_verified = self._subscriptions.has_verified_reader
-                summary = replace(summary, has_reader=is_verified, has_unverified_reader=not is_verified)
+                summary = replace(
+                    summary,
+                    has_reader=is_verified,
+                    has_unverified_reader=not is_verified,
+                    verified_at=self._verified_at,
+                )
             self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
 
     def _answer_waiting_queries(self, now: float) -> None:

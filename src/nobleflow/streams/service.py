@@ -56,10 +56,10 @@ class StreamService:
         self._attach_reader(reader, receipt)
         return reader
 
-    def report_missed_receipt(self, receipt: str, first_reader_id: int) -> None:
+    def report_missed_receipt(self, receipt: str, first_reader_id: int, cancels: bool) -> None:
         """Only the leader that accepted the stream for that reader uses the report, and it is in this process."""
         outbox = self._context.outbox
-        outbox.send(outbox.local_id, Unsubscribe(receipt, first_reader_id, has_missed_receipt=True))
+        outbox.send(outbox.local_id, Unsubscribe(receipt, first_reader_id, cancels, has_missed_receipt=True))
 
     def count_workers(self, model: str) -> int:
         return self._context.handoffs.directory.count_model_workers(model)

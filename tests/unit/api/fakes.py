@@ -79,7 +79,7 @@ class FakeReader:
     def __init__(self, stream: FakeStream, sink: StreamSink, next_offset: int, max_run_length: int) -> None:
         self.sink = sink
         self.next_offset = next_offset
-        self.is_paused = self.is_started = False
+        self.is_paused = self.is_started = self.cancels_on_close = False
         self._stream = stream
         self._max_run_length = max_run_length
         self._is_closed = False
@@ -167,7 +167,7 @@ class FakeStreamService:
             return _refuse_reader(sink, RequestError("idempotency_conflict", "another request has this key"))
         return self.read_stream(stream.info.receipt, request.wallet_id, 0, sink)
 
-    def report_missed_receipt(self, receipt: str, first_reader_id: int) -> None:
+    def report_missed_receipt(self, receipt: str, first_reader_id: int, cancels: bool) -> None:
         pass
 
     def rejoin_stream(self, receipt: str, request: NewStream, sink: StreamSink) -> Any:

@@ -165,3 +165,28 @@ async def test_garbage_collected_stream_is_reported():
     async with serve_responses([OPEN_STREAM]) as router, create_sdk([router.url]) as sdk:
         await sdk.chat.completions.create(**REQUEST, stream=True)
         assert await wait_until(collect_reports) == [(CANCEL_PATH, get_first_key(router))]
+
+
+async def test_stream_that_is_garbage_collected_just_before_the_close_is_reported():
+    async with serve_responses([OPEN_STREAM]) as router, create_sdk([router.url]) as sdk:
+        await sdk.chat.completions.create(**REQUEST, stream=True)
+        await asyncio.sleep(0)
+        gc.collect()
+    assert router.reports == [(CANCEL_PATH, get_first_key(router))]
+
+
+async def test_close_waits_for_many_slow_reports_and_does_not_multiply_them(monkeypatch):
+    send_report, requests = transport._send_report, []
+
+    async def send_slow_report(client, request):
+        requests.append(request)
+        await asyncio.sleep(1.2)
+        return await send_report(client, request)
+
+    monkeypatch.setattr(transport, "_send_report", send_slow_report)
+    monkeypatch.setattr(transport, "_SECONDS_PER_REPORT", 1, raising=False)  # The result must not depend on the CPU.
+    async with serve_responses([OPEN_STREAM]) as first, serve_responses([OPEN_STREAM]) as second:
+        async with create_sdk([first.url, second.url]) as sdk:
+            streams = [await sdk.chat.completions.create(**REQUEST, stream=True) for _ in range(80)]
+        reported_keys = {key for _, key in first.reports + second.reports}
+    assert len(reported_keys) == len(streams) and len(requests) <= len(streams) + 32

@@ -38,7 +38,7 @@ _SDK_TIMEOUT_SECONDS = 600.0
 _MAX_RETRY_DELAY_SECONDS = 10.0
 """Our `Retry-After` is 1 s, and without one the SDKs wait up to 8 s."""
 _VERIFICATION_INTERVAL_SECONDS = 0.15
-_VERIFICATION_QUERY_COUNT = 5
+_VERIFICATION_QUERY_COUNT = 7
 _CLOCK_ERROR_SECONDS = 0.5
 """Between two routers' estimates of the ledger's clock, each of which lags by its latency."""
 
@@ -139,14 +139,20 @@ class CallAttempt:
         return is_recent and not is_sequential
 
     async def _fetch_summary(self, receipt: str, *, verifies_readers: bool) -> StreamSummary:
-        query = partial(query_stream, self._request, receipt, self._wallet_id)
-        summary, _ = await query(verifies_readers=verifies_readers)
+        """With `verifies_readers`, `has_reader` needs a verification that ends after the first query."""
+        query = partial(query_stream, self._request, receipt, self._wallet_id, verifies_readers=verifies_readers)
+        summary, _ = await query()
+        if not verifies_readers:
+            return summary
+        first_verified_at = summary.verified_at
         for _ in range(_VERIFICATION_QUERY_COUNT):
-            if not (verifies_readers and summary.has_unverified_reader):
+            if not (summary.has_reader or summary.has_unverified_reader):
                 break
             await asyncio.sleep(_VERIFICATION_INTERVAL_SECONDS)
             summary, _ = await query()
-        return summary
+            if summary.has_reader and summary.verified_at != first_verified_at:
+                return summary
+        return msgspec.structs.replace(summary, has_reader=False)
 
     async def _find_usable_stream(self, open_reader: ReaderOpener) -> str | None:
         """Return the receipt of the call's stream, given the key's reader; None if it is gone or cut short."""
@@ -156,7 +162,9 @@ class CallAttempt:
             await sink.run_reader(open_reader)
             # An SDK closes an attempt before it retries, so a reader that is verified now belongs to another call.
             may_overlap = self._may_overlap_other_call(sink.info)
-            summary = await self._fetch_summary(sink.info.receipt, verifies_readers=may_overlap)
+            summary = await self._fetch_summary(
+                sink.info.receipt, verifies_readers=may_overlap and not self._is_buffered
+            )
             if summary.end and self._is_of_earlier_call(sink.info):
                 return None
             if not (_is_cut_short(summary.end) if summary.end else may_overlap and summary.has_reader):

@@ -17,6 +17,7 @@ from typing import IO
 import psutil
 
 from nobleflow.ledger.node.history import is_directory_empty, is_superseded, read_history, read_system_id
+from nobleflow.network.accepted_files import open_copy
 from nobleflow.network.files import sync_path
 
 CLONE_LABEL = "nobleflow clone"
@@ -98,7 +99,7 @@ def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path) -
 @contextlib.contextmanager
 def _report_checksum_error(binary_directory: Path, dsn: str, timeline: str) -> Iterator[IO[str]]:
     """Yield a file for pg_basebackup's stderr. Notify the primary of `timeline` if it reports a checksum error."""
-    with open(os.memfd_create("pg_basebackup-stderr"), "w+", errors="replace") as error_file:
+    with open_copy(b"") as error_path, open(error_path, "w+", errors="replace") as error_file:
         try:
             yield error_file
         finally:
