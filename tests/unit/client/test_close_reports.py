@@ -170,8 +170,8 @@ async def test_garbage_collected_stream_is_reported():
 async def test_stream_that_is_garbage_collected_just_before_the_close_is_reported():
     async with serve_responses([OPEN_STREAM]) as router, create_sdk([router.url]) as sdk:
         await sdk.chat.completions.create(**REQUEST, stream=True)
-        await asyncio.sleep(0)
-        gc.collect()
+        open_streams = sdk._client._transport._streams
+        await wait_until(lambda: gc.collect() >= 0 and not open_streams)
     assert router.reports == [(CANCEL_PATH, get_first_key(router))]
 
 
