@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -11,6 +12,7 @@ from urllib.parse import urlencode
 import asyncpg
 import patroni.postgresql  # noqa: F401  # Importing patroni.ha first fails with a circular import.
 from patroni.ha import Ha
+from patroni.psycopg import Error as DatabaseError
 
 from nobleflow.ledger.node.config import SINGLE_COPY_FILE_NAME
 from nobleflow.ledger.node.history import (
@@ -68,6 +70,17 @@ def _format_timeline_tag(history: History) -> str:
     return f"{history[-1].number}:{history[-1].promotion_id}"
 
 
+def fetch_replica_timeline(server: Any) -> int | None:
+    """Patroni asks while a clone stops the server, and its own version logs the lost connection as a defect."""
+    try:
+        with server.get_replication_connection_cursor(**server.config.local_replication_address) as cursor:
+            cursor.execute("IDENTIFY_SYSTEM")
+            return int(cursor.fetchone()[1])
+    except DatabaseError as error:
+        logger.warning("cannot read the local timeline: %r", error)
+        return None
+
+
 class LedgerHa(Ha):  # type: ignore[misc]
     def __init__(self, daemon: Any) -> None:
         super().__init__(daemon)
@@ -82,6 +95,7 @@ class LedgerHa(Ha):  # type: ignore[misc]
         self._written_sync_version: str | None = None
         self._disconnection_sync_version: str | None = None
         self._disconnection_position = 0
+        self.state_handler.get_replica_timeline = partial(fetch_replica_timeline, self.state_handler)
         self._set_sync_value = self.dcs.set_sync_state_value
         self.dcs.set_sync_state_value = self._write_sync_value
 
