@@ -19,3 +19,5 @@ second call.
 
 The tester's script no longer gets a 404, but still exits with 1: in its case with a stall of 7 s, the plain SDK uses up
 its retries and raises the documented 503, because a deletion needs the ledger.
+
+The first version took a deleted stream that was not yet settled for another wallet's. It now compares the owners.

@@ -46,12 +46,12 @@ def is_new_primary_followed(data_directory, monkeypatch, round_trip_seconds):
 
     server = Mock(data_dir=str(data_directory))
     server.is_starting.return_value = False
-    server.get_replica_timeline.return_value = 1
     rows_by_query = {patroni_loop._END_OF_WAL_QUERY: [(True,)], patroni_loop._POSITION_QUERY: [(0x1000,)]}
     server.query.side_effect = rows_by_query.get
     leader = Mock()
     leader.conn_kwargs.return_value = {"host": PRIMARY.host, "port": PRIMARY.postgres_port, "user": "postgres"}
     ha = patroni_loop.LedgerHa(Mock(postgresql=server))
+    server.get_replica_timeline = lambda: 1
     with monkeypatch.context() as patch:
         patch.setattr(patroni_loop.asyncpg, "connect", connect_database)
         patch.setattr(patroni_loop.asyncio, "run", run_in_virtual_time)

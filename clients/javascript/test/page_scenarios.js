@@ -167,8 +167,12 @@ export const recoveryScenarios = {
     const headers = { Authorization: `Bearer ${parameters.api_key}` };
     const getService = async () => (await fetch(`${parameters.router_urls[0]}/v1/service`, { headers })).json();
     while (!(await getService()).online_models.length) await page.waitForTimeout(200);
+    // A hedge that wins would have the same effect.
+    const isOtherRoutersStream = (url) => url.origin !== parameters.router_urls[0] && url.pathname.startsWith("/v1/streams");
+    await page.route(isOtherRoutersStream, (route) => route.abort());
     await sendPrompt(page, PROMPT.repeat(12));
     await waitForNewTokens(page, 5);
+    await page.unroute(isOtherRoutersStream);
     await controlNodes(parameters, "kill", ownRouterId);
     await page.locator(".parts .router").waitFor();
     const heights = await page.locator(".parts li > *").evaluateAll((cells) => cells.map((cell) => cell.offsetHeight));

@@ -170,7 +170,7 @@ async def delete_response(request: Request) -> Response:
     # The deletion of an earlier request that got 503 may hide the stream and still not be durable.
     await _find_stream(query_stream(request, receipt, wallet_id, deletes=True))
     if not was_found and is_automatic_retry(request):  # Its first attempt may have deleted the stream.
-        was_found = not await _find_stream(query_stream(request, receipt, None))
+        was_found = not await _has_other_owner(request, receipt, wallet_id)
     if not was_found:
         raise build_not_found_error(receipt)
     return build_json_response({"id": receipt, "object": "response.deleted", "deleted": True})
@@ -202,6 +202,17 @@ def _parse_flag(request: Request, name: str) -> bool:
     if value not in ("true", "false"):
         raise RequestError("invalid", f"{name}={value[:40]!r} must be true or false")
     return value == "true"
+
+
+async def _has_other_owner(request: Request, receipt: str, wallet_id: str | None) -> bool:
+    """A query without a wallet also finds a deleted stream, until it is settled."""
+    try:
+        summary, _ = await query_stream(request, receipt, None)
+    except RequestError as error:
+        if error.code not in ("not_found", "expired"):
+            raise
+        return False
+    return summary.info.wallet_id != wallet_id
 
 
 async def _find_stream(query: Awaitable[object]) -> bool:
