@@ -84,6 +84,25 @@ async def test_two_routers_that_missed_a_rotation_refuse_the_retired_secret(prob
         assert statuses == [401, 200]
 
 
+async def test_retirement_that_the_ledger_lacks_is_repeated_on_a_promoted_copy(probe: Probe, tmp_path: Path) -> None:
+    cluster, retired_key = probe.cluster, probe.wallet.api_key
+    stale_file = Path(shutil.copy(cluster.secrets_file, tmp_path / "stale.json"))
+    for router in cluster.routers[1:]:
+        await restart_with_secrets(probe, router, stale_file)
+    for step_count, step in enumerate(("add", "promote", "retire"), 1):
+        promoted_file = shutil.copy(cluster.secrets_file, tmp_path / "promoted.json")
+        await rotate_signing_secret(probe, step)
+        await wait_until(lambda count=step_count: cluster.ledger_nodes[0].read_log().count("secrets reloaded") == count)
+    assert (await cluster.ledger_client.execute(ListRevocations())).retired_secrets == []
+
+    command = "secrets", "rotate", promoted_file, "--kind", "signing", "--step", "retire", "--permanent", "--force"
+    await run_command(*command, "--data-dir", cluster.config.directory)
+
+    await wait_for_failed_checks(probe, [], *[["signing_secret", "secrets_file"]] * 2)
+    for router in cluster.routers[1:]:
+        assert await fetch_wallet_status(probe, router, retired_key) == 503
+
+
 async def test_rotation_of_a_copy_of_the_file_retires_nothing_in_the_ledger(probe: Probe, tmp_path: Path) -> None:
     cluster = probe.cluster
     path = Path(shutil.copy(cluster.secrets_file, tmp_path / "rehearsal.json"))
