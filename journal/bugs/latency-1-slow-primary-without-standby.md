@@ -30,3 +30,9 @@ might let one enter it.
 
 `test_latency_1_*` in `tests/known_issues/test_ledger_latency_issues.py` shows cause 2 in virtual time, with a mock
 connection that needs six round trips. It does not cover PostgreSQL's replication timeouts.
+
+## Review of the changed test
+
+`LedgerHa` now replaces `get_replica_timeline`, so the mock is set after its construction. An independent reviewer of
+the tests (a model) found the test as strict: both cases fail at the last assertion, and pass if the timeout of
+`_fetch_history` is 5 s.

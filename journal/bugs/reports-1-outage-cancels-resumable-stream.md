@@ -14,3 +14,8 @@ cancel.
 required the report.
 
 **Cost.** The credits of such a stream stay reserved for its resume window, as in 0.3.0.
+
+**Review of the changed test.** An independent reviewer of the tests (a model) found the old test wrong: it required a
+cancel after a network failure, which the manual rules out. The new one fails in both languages if the report returns.
+But no test of the transports' reports then failed if a call that has no receipt at its retry timeout went unreported in
+Python. `test_stream_without_a_receipt_is_reported_after_the_retry_timeout` now does, in both languages.

@@ -11,6 +11,11 @@ router was killed.
 **Fix.** The scenario blocks streams of the other routers until the first tokens. Its assertions and timeouts are
 unchanged.
 
-**Test.** That test. The failure was not reproduced.
+**Test.** That test.
 
 **Cost.** None.
+
+**Review of the changed test.** An independent reviewer of the tests (a model) found the old test wrong and the new one
+as strict. With the request to the page's own router delayed by 2.5 s, the old scenario fails and the new one passes.
+Both fail if `/v1/service` omits the routers that are down. The scenario does not need the page's periodic refresh of
+that list, and passes without it.

@@ -23,3 +23,9 @@ A report at exit reaches at most four silent routers. The credits then stay rese
 ## Cost
 A slow report can arrive more than once, which has no further effect.
 `test_closing_a_stream_cancels_it_unless_the_caller_can_resume` therefore compares the reported receipts as a set.
+
+## Review of the changed test
+An independent reviewer of the tests (a model) found the old comparison wrong, because a slow report may arrive twice.
+The new one still fails without `Nobleflow-Closed` in either language. But it was weaker: it passed if an answered
+report also went to the next router. `test_answered_python_report_goes_to_no_other_router` and
+`test_answered_javascript_report_goes_to_no_other_router` now fail for that, without depending on timing.

@@ -195,6 +195,21 @@ def test_transport_call_that_is_aborted_before_its_response_releases_its_credits
     assert not abort_call_behind_proxy().ledger.count_open_reservations()
 
 
+@pytest.mark.parametrize("is_background", [False, True])
+def test_close_by_key_cancels_a_native_stream_unless_it_runs_in_the_background(is_background):
+    cluster = create_cluster()
+    proxy = cluster.open_stream(answer_length=190, is_background=is_background, **TRANSPORT_FIELDS)
+    cluster.run_until(lambda: proxy.token_times)
+    proxy.disconnect()
+    headers = {"Idempotency-Key": "key", "Nobleflow-Attempt": "0"}
+    request = proxy.request.encode_http("POST", "/v1/streams/close", headers)
+
+    NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+
+    assert cluster.query_stream(proxy.receipt).end.reason == ("stop" if is_background else "cancelled")
+
+
 def test_transport_call_pays_once_if_its_connection_closes_while_the_first_token_commits():
     cluster = create_cluster()
     caller = cluster.open_stream(router=cluster.routers[0], api="chat", answer_length=40, **TRANSPORT_FIELDS)

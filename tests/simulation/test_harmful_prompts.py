@@ -154,6 +154,19 @@ def test_harmful_prompts_that_hold_every_slot_reach_at_most_four_workers():
     assert len(set(affected_workers)) == MAX_HARMED_WORKERS
 
 
+def test_long_prompts_that_wait_for_a_permit_leave_a_slot_for_another_wallet():
+    cluster = SimulatedCluster().start(20)
+    cluster.ledger.create_wallet(OTHER_WALLET_ID, 1000)
+    replace_long_preparations(cluster, lambda worker, job, prepare_job: worker.machine.call_later(2, prepare_job, job))
+    clients = []
+    for _ in range(60):
+        clients.append(cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5))
+        cluster.advance_time(0.1)
+    assert any(client.error and client.error.code == "overloaded" for client in clients)
+
+    assert run_stream(cluster, wallet_id=OTHER_WALLET_ID).end == ("stop", 5)
+
+
 def test_valid_long_prompts_are_not_interrupted_while_they_wait_for_each_other():
     cluster = SimulatedCluster().start(20)
     affected_workers = replace_long_preparations(

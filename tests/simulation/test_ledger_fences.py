@@ -279,3 +279,17 @@ def test_copy_of_a_force_closed_segment_does_not_delay_a_drain(is_restarted):
         stop_gracefully(cluster, router)
 
     assert cluster.events.now - start_time < 8
+
+
+def test_obsolete_copy_does_not_fence_members_with_later_logs():
+    cluster, client, (*current_members, obsolete_member) = start_stream(3)
+    cluster.isolate_router(obsolete_member)
+    cluster.advance_time(3)
+    obsolete_member.processes[0].core.journal.mark_obsolete(parse_receipt(client.receipt).segment_id)
+    client.disconnect()
+    cluster.isolate_router(current_members[0])
+    cluster.advance_time(4)
+    cluster.network.blocked_links.clear()  # The candidates now get vote replies from `obsolete_member`.
+    cluster.advance_time(5)
+
+    assert_resumption(cluster, client, current_members[0])

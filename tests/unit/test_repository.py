@@ -97,3 +97,9 @@ def test_relative_links_name_existing_files_and_headings() -> None:
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken_links.append(f"{path.relative_to(REPOSITORY)}: {link}")
     assert broken_links == []
+
+
+def test_manual_exempts_background_streams_from_the_cancel_before_a_receipt() -> None:
+    sentences = re.split(r"(?<=\.)\s", read_prose(REPOSITORY / "docs/client-api.md"))
+    cancel_sentences = [text for text in sentences if re.search(r"receipt[^|]* cancels ", text)]
+    assert cancel_sentences and [text for text in cancel_sentences if "`background`" not in text] == []

@@ -9,6 +9,7 @@ import openai
 import pytest
 
 from nobleflow.client import openai as transport
+from tests.javascript import run_script
 from tests.support import wait_until
 from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
 from tests.unit.api.fakes import API_KEY, MODEL
@@ -83,6 +84,25 @@ async def test_stream_that_fails_after_the_retry_timeout_stays_resumable(languag
     async with serve_responses([CUT_STREAM, encode_response(503)]) as router:
         await run_calls(language, [router.url], API_KEY, MODEL.name, Call(stream=True), retry_timeout_seconds=0)
     assert get_first_key(router) and router.reports == []
+
+
+@with_both_languages
+async def test_stream_without_a_receipt_is_reported_after_the_retry_timeout(language):
+    async with serve_responses([encode_response(503)]) as router:
+        await run_calls(language, [router.url], API_KEY, MODEL.name, Call(stream=True), retry_timeout_seconds=0)
+    assert router.reports == [(CLOSE_PATH, get_first_key(router))]
+
+
+async def test_answered_python_report_goes_to_no_other_router(monkeypatch):
+    monkeypatch.setattr(transport, "_REPORT_HEDGE_SECONDS", 600)
+    async with serve_responses([OPEN_STREAM]) as first, serve_responses([OPEN_STREAM]) as second:
+        async with create_sdk([first.url, second.url], hedge_after_seconds=None) as sdk:
+            await (await sdk.chat.completions.create(**REQUEST, stream=True)).close()
+        assert [path for path, _ in first.reports + second.reports] == [CANCEL_PATH]
+
+
+async def test_answered_javascript_report_goes_to_no_other_router():
+    assert await run_script("close_reports.js") == [["/v1/chat/completions", CANCEL_PATH]]
 
 
 @with_both_languages
