@@ -56,5 +56,9 @@ Concurrent prompts have no common bound if they and their words are short, or cr
 known, and permits until the first token would serialize a wallet's prefills. Workers of earlier releases send no
 report. A router that starts later does not know the limit, and a leader that cannot reach the coordinator needs no permit.
 
+Long prompts that wait for a permit hold idle slots, so other wallets can get 429. That breaks no promise: a slot must
+be held for each accepted stream, and those slots count toward the wallet's share.
+`test_long_prompts_that_wait_for_a_permit_leave_a_slot_for_another_wallet` checks that.
+
 Expected to fail, in `tests/known_issues/test_worker_issues.py`:
 `test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_workers`.

@@ -1,5 +1,7 @@
 # fences-3: a healthy cluster refused DELETE after it forgot two drained members
 
+Status: open
+
 **Found by** an independent tester of the fixes to fences and deletions (a model).
 
 **How it showed.** Two of a segment's first members were drained. All other routers restarted together, and then got new
@@ -15,3 +17,10 @@ stores those that are its own silent holders, and drops each once it is alive. N
 
 **Cost.** One optional field in a message. A holder that missed the return of a drained router can report it as retired
 while it is silent again. The receivers then treat it as drained, with [that risk](fences-1-deletion-fails-after-a-drain.md).
+
+**What remains.** A holder with such an outdated retirement confirms a deletion with routers that joined during a
+partition, and the two holders beyond it keep serving the response. An independent reviewer of the tests (a model)
+showed that in the simulator. No further fix was tried.
+
+Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
+`test_fences_3_holder_that_returned_after_its_drain_serves_no_deleted_stream`.

@@ -1,5 +1,7 @@
 # journal-2: new segments counted on a router that had long been dead
 
+Status: open
+
 ## Found
 journal-2, by an independent tester of the journal (a model).
 
@@ -24,3 +26,12 @@ together, the 30 s begin again, as after any start of a whole cluster.
 
 ## Cost
 Not measured.
+
+## What remains
+After both remaining routers restart together, `repairing_segment_count` is 0 until a segment opens, so the runbook
+calls a crash safe. For 30 s a new segment still counts on the dead router, and a crash just after its opening strands
+its streams. An independent reviewer of the tests (a model) showed that in the simulator. With a wait of 35 s the stream
+continues. No further fix was tried.
+
+Expected to fail, in `tests/known_issues/test_partition_issues.py`:
+`test_journal_2_crash_is_safe_once_two_restarted_routers_repair_no_segment`.

@@ -1,5 +1,7 @@
 # members-3: a drained holder made reads depend on the ledger
 
+Status: open
+
 ## Found
 members-3, by an independent tester of membership changes and deletions (a model).
 
@@ -22,3 +24,10 @@ A holder that was down from the `drain` until that restart never learns of the r
 ## Cost
 One more field in the catalog. During an outage of the ledger, a deletion is missed if each holder that stored it was
 retired or has an old disk.
+
+## What remains
+The response is then served although its deletion was confirmed. An independent reviewer of the tests (a model) showed
+that in the simulator, with two retired holders. No further fix was tried.
+
+Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
+`test_members_3_deletion_outlives_the_retirement_of_both_holders_without_the_ledger`.

@@ -29,3 +29,7 @@ come back old: the absent node may hold the only copy of the newest commits, and
 ## Cost
 
 As for record-7.
+
+## Review of the limit
+
+The wait for all three nodes breaks no promise: it takes faults of two nodes, and the ledger is promised to survive one.

@@ -16,3 +16,6 @@ host names cannot be resolved in `atexit`.
 
 **Cost.** Such a program ends up to 1 s later. No report is sent by one that is killed or calls `process.exit()`, or for
 a Python thread that outlives the main one unless the client is closed.
+
+That breaks no promise: the manual already said that the credits of a program that just exits stay reserved for 5
+minutes. They are then released.

@@ -15,3 +15,5 @@
 
 **Cost.** If most routers and the ledger are really down, idle workers try them about every 5 s. A minority that has open
 streams [keeps its workers](minority-1-minority-sends-away-replacements.md).
+
+That remainder is open, and is tracked as minority-1.

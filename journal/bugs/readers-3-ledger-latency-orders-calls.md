@@ -1,5 +1,7 @@
 # readers-3: a retry returned the previous call's answer if its router was farther from the ledger
 
+Status: open
+
 Found as readers-3 by the independent tester of the changes to readers and retries (a model).
 
 ## How it showed
@@ -30,3 +32,11 @@ attempt after its own retry, which would then pay twice.
 
 [known-2](known-2-retry-after-a-stopped-twin.md) remains if the identical request began in the answer's last 0.5 s. A
 router whose ledger responses need longer than that can still misorder two calls.
+
+## What remains
+
+The retry then returns the previous call's answer. An independent reviewer of the tests (a model) showed that with a
+fake stream service and a lag of 0.7 s. No further fix was tried.
+
+Expected to fail, in `tests/known_issues/test_billing_issues.py`:
+`test_readers_3_retry_gets_its_own_answer_although_its_router_is_far_from_the_ledger`.

@@ -1,5 +1,7 @@
 # regressions-2: a second restart of a model's router left its busy workers' slots unusable for two minutes
 
+Status: open
+
 **Found by** an independent tester of the fixes to drains, permits and retries (a model).
 
 **How it showed.** The model's only router restarted gracefully twice. Requests got 429 beside six free slots, and a
@@ -18,3 +20,11 @@ left its target for another reason.
 move now fails, and its assertion is unchanged.
 
 **Cost.** One more announcement for each move. If it is lost, the delay remains.
+
+**Further tests.** An independent reviewer of the tests (a model) added `tests/unit/scheduling/test_guests.py`. Removing
+either call of `_reaches_all_leaders` fails one of its two tests.
+
+**What remains.** After a lost announcement, the worker's free slots are unusable for up to two minutes, which breaks
+the promise that a correct worker's free slot is used. It was shown only in the simulator, by dropping the message. No
+further fix was tried. Expected to fail, in `tests/known_issues/test_partition_issues.py`:
+`test_regressions_2_guest_offers_its_slots_although_the_announcement_of_its_last_move_was_lost`.

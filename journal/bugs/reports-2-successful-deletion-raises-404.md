@@ -21,3 +21,7 @@ The tester's script no longer gets a 404, but still exits with 1: in its case wi
 its retries and raises the documented 503, because a deletion needs the ledger.
 
 The first version took a deleted stream that was not yet settled for another wallet's. It now compares the owners.
+
+**Review of the limit.** The 503 breaks no promise: it confirms nothing, a repeat completes the deletion, and new
+requests get 503 while the ledger is unreachable. Release 0.3.0 confirmed a deletion without the ledger, so it is a cost
+in availability of [members-2](members-2-old-disk-undoes-deletion.md).

@@ -14,3 +14,6 @@ change of the authority. `SSL_CERT_FILE` in the unit needs no code, but replaces
 **Test.** `test_ledger_service_refuses_a_renewal_of_an_unknown_authority`.
 
 **Cost.** A service that is started without that variable or `--tls-ca-file` still cannot judge a private authority.
+
+That breaks no promise: the certificate is valid by all that such a service is configured with, and the runbook names
+the variable.

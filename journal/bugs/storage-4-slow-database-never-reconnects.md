@@ -13,3 +13,5 @@
 **Test.** `test_open_succeeds_with_a_round_trip_of_300_milliseconds`.
 
 **Cost.** A failing attempt can take 8 s. A limit remains: the handshake, with TLS and authentication, must take under 2 s.
+
+That limit breaks no promise: such a database counts as unreachable, so new requests get 503 and settlements wait.

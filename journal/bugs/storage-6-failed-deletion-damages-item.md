@@ -23,3 +23,5 @@ Requiring two reports would prevent that, but could keep a confirmed deletion's 
 
 ## Cost
 The text stays on the disks while none can store the deletion. The DELETE gets 503 meanwhile.
+
+The remaining 503 breaks no promise: the owner asked for the deletion, it was never confirmed, and nothing is served.

@@ -18,3 +18,5 @@ waiting queries. Heartbeat replies would not do, because they may be older than 
 ## Cost and limits
 One commit for each query of an unsettled stream; not measured. By the code, a lagging follower can still report
 `is_settled: false` for an ended stream after the leader has reported true.
+
+That breaks no promise: the tokens, the end and the charge are the same in both answers.

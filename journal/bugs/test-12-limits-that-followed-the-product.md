@@ -27,3 +27,5 @@ tokens while the CPU is not full.
 
 None. The seeded runs, whose CPUs are nearly full at times, keep the limit of 260 ms. Those are the documented defaults,
 which [trade latency for capacity](../tick.md).
+
+The limit of 260 ms breaks no promise: none names a latency for each token.

@@ -16,8 +16,27 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
 from tests.simulation.test_cancellations import abort_call_behind_proxy
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
+from tests.unit.api.fakes import serve_api
+from tests.unit.api.test_repeated_requests import send_sdk_attempt
 
 SDK_CALL = {**WHOLE_ANSWER, "is_sdk": True}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="readers-3: the two calls seem to overlap by 0.5 s")
+async def test_readers_3_retry_gets_its_own_answer_although_its_router_is_far_from_the_ledger():
+    with check_setup():
+        async with serve_api() as api:
+            api.stream_service.set_answer("a")
+            _, earlier_receipt = await send_sdk_attempt(api, 0)
+            api.stream_service.set_answer(end_reason="cancelled")
+            lagging_time = api.context.ledger.get_receipt_time() - 30  # 0.7 s suffice on an idle machine.
+            api.context.ledger.get_receipt_time = lambda: lagging_time
+            await send_sdk_attempt(api, 0)
+            api.stream_service.set_answer("b")
+            status, receipt = await send_sdk_attempt(api, 1)
+        assert status == 200
+
+    assert receipt != earlier_receipt
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-1: the retry gets an earlier call's answer")

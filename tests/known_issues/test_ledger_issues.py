@@ -6,7 +6,8 @@ import pytest
 
 from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
-from nobleflow.protocol.ledger import Deposit, Revocations
+from nobleflow.ledger.rules import apply_operation
+from nobleflow.protocol.ledger import ClockReading, Deposit, Revocations, RevokeWorker
 from tests.integration.conftest import start_probe  # noqa: F401
 from tests.integration.ledger.conftest import postgres_database, superuser_dsn  # noqa: F401
 from tests.integration.ledger.support import LINK_OPTIONS, Client, run_ledger, run_service
@@ -14,6 +15,7 @@ from tests.integration.ledger.test_rollbacks import copy_database
 from tests.integration.test_billing import MAX_TOKENS, proxy  # noqa: F401
 from tests.integration.test_wrong_clocks import settle_after_revocation
 from tests.known_issues.setup_checks import check_setup
+from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.unit.router.test_revocation_sync import Router
 
 
@@ -63,3 +65,23 @@ async def test_markers_1_lost_deposit_through_another_service_is_reported(postgr
                 await client.get_wallets(["alice"])
 
     assert client.rollback_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="markers-2: no router has read the revocation's clock")
+def test_markers_2_ended_stream_is_paid_if_no_router_reached_the_service_that_revoked_its_worker():
+    with check_setup():
+        cluster = SimulatedCluster().start(worker_count=1)
+        ledger, [worker] = cluster.ledger, cluster.workers
+        client = cluster.open_stream(answer_length=100, max_tokens=100)
+        cluster.run_until(lambda: client.token_ids)
+        ledger.outage_started_at = cluster.events.now
+        cluster.run_until(lambda: client.is_finished)
+        cluster.advance_time(5)
+        ledger.unix_offset_seconds = -90
+        ledger.state.receipt_time = ledger.get_unix_time()
+        ledger.state.clock_reading = ClockReading(b"unreached service", 0.0)
+        apply_operation(ledger.state, RevokeWorker(worker.worker_id))
+        ledger.outage_started_at = None
+        cluster.run_until(lambda: ledger.get_record(client.receipt).charged == 100)
+
+    assert ledger.get_record(client.receipt).paid == 100
