@@ -183,7 +183,12 @@ async def _finish_reports(reports: list["_CloseReport"]) -> None:
     try:
         if reports:
             timeout_seconds = max(_CLOSE_TIMEOUT_SECONDS, len(reports) * _SECONDS_PER_REPORT)
-            await asyncio.wait([report.task for report in reports], timeout=timeout_seconds)
+            tasks = {report.task for report in reports}
+            if (
+                len(_reporting_tasks | tasks) > _MAX_HEDGED_REPORTS
+            ):  # A silent router then holds each until it times out.
+                timeout_seconds += max(report.idle_timeout_seconds for report in reports)
+            await asyncio.wait(tasks, timeout=timeout_seconds)
     finally:
         for report in reports:
             report.discard()
@@ -253,6 +258,7 @@ class _CloseReport:
         self.client = client
         self.calling_thread = calling_thread
         """None unless the call is blocking."""
+        self.idle_timeout_seconds = call.failover.pool.idle_timeout_seconds
         self._call = call
         self._requests: list[httpx2.Request] = []
         self._is_discarded = False

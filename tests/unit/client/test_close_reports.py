@@ -195,6 +195,14 @@ async def test_stream_that_is_garbage_collected_just_before_the_close_is_reporte
     assert router.reports == [(CANCEL_PATH, get_first_key(router))]
 
 
+async def test_close_reports_many_calls_beside_a_silent_router(monkeypatch):
+    monkeypatch.setattr(transport, "_MAX_HEDGED_REPORTS", 2)
+    async with serve_responses([OPEN_STREAM], [NO_RESPONSE]) as silent_router, serve_responses([OPEN_STREAM]) as router:
+        async with create_sdk([silent_router.url, router.url], idle_timeout_seconds=1.5) as sdk:
+            streams = [await sdk.chat.completions.create(**REQUEST, stream=True) for _ in range(3)]
+        assert len({key for _, key in router.reports}) == len(streams)
+
+
 async def test_close_waits_for_many_slow_reports_and_does_not_multiply_them(monkeypatch):
     send_report, requests = transport._send_report, []
 
