@@ -14,7 +14,7 @@ Items were overwritten, and logs released, only after a new catalog had been wri
 ## Fix
 After a failed batch, erased items are overwritten first, deleted ones
 [once a peer has stored the deletion](storage-6-failed-deletion-damages-item.md). A replaced member releases its log without the catalog. So
-does the holder of a closed segment, after 20 s, if it has a deletion and
+does the holder of a closed segment, after 20 s, if
 [two other routers have stored its archive](storage-1-full-disks-release-all-logs.md). A log file that
 nobody needs is deleted even if its last writes failed.
 

@@ -165,6 +165,33 @@ def test_deleted_prompt_leaves_the_log_of_a_full_disk(is_closed):
     assert leader.read_archive(segment_id) == [None, b"kept"]
 
 
+@pytest.mark.parametrize("is_other_archived", [True, False])
+def test_deleted_prompt_leaves_a_log_file_that_it_shares_on_a_full_disk(is_other_archived):
+    cluster = JournalCluster()
+    leader, peer, full = cluster.nodes
+    segment_id, other_id = fill_segment(cluster, [PROMPT]), fill_segment(cluster, [b"kept"])
+    cluster.advance_time(2)
+    free_bytes, full.disk.free_bytes = full.disk.free_bytes, 0
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    leader.journal.close_segment(segment_id)
+    cluster.advance_time(1)
+    if not is_other_archived:
+        peer.stalled_queues.add("archive")
+    leader.journal.close_segment(other_id)
+
+    cluster.advance_time(50)
+
+    assert has_log_payload(full, PROMPT) == has_log_payload(full, b"kept") == (not is_other_archived)
+    peer.stalled_queues.clear()
+    full.crash()
+    full.disk.free_bytes = free_bytes
+    full.restart()
+    leader.restart(MemoryDisk())
+    cluster.advance_time(15)
+    assert [node.read_archive(other_id) for node in cluster.nodes] == [[b"kept"]] * 3
+    assert [node.read_archive(segment_id) for node in cluster.nodes] == [[None]] * 3
+
+
 def test_two_intact_holders_do_not_wait_for_a_replaced_one():
     cluster = JournalCluster(node_count=4)
     emptied, replaced, *intact_nodes = cluster.nodes

@@ -233,7 +233,7 @@ class ArchiveStore:
         return self.writer.is_releasing(segment_id)
 
     def has_durable_archive(self, segment_id: SegmentId) -> bool:
-        """Return whether the disk has the close marker and all items of a segment with erasures."""
+        """Return whether the disk has the close marker and all items of the segment."""
         is_complete = self.get_phase(segment_id) == "closed" and segment_id not in self.damaged_segment_ids
         return is_complete and segment_id in self.writer.durable_closed_ids
 

@@ -32,7 +32,7 @@ class ArchiveWriter:
     def __init__(self, storage: MonitoredStorage, catalog: Catalog, write_ahead_log: WriteAheadLog) -> None:
         self.durable_erasures = dict(catalog.erasures)
         self.durable_closed_ids = _find_closed_ids(catalog)
-        """Those of `durable_erasures` whose close marker and archive index are on the disk."""
+        """The segments whose close marker and archive index are on the disk."""
         self.peer_erasures: dict[SegmentId, Erasures] = {}
         """What other holders have reported as durable."""
         self._storage = storage
@@ -127,4 +127,4 @@ class ArchiveWriter:
 
 
 def _find_closed_ids(catalog: Catalog) -> set[SegmentId]:
-    return {key for key in catalog.erasures if (marker := catalog.markers.get(key)) and marker.index_location}
+    return {segment_id for segment_id, marker in catalog.markers.items() if marker.index_location}

@@ -62,6 +62,8 @@ class ItemEraser:
         peer_erasures[message.segment_id] = peer_erasures.get(message.segment_id, NO_ERASURES) | message.erasures
         if message.has_durable_archive and not is_same_router(sender, self._context.member.process_id):
             self._archive_holder_ids.setdefault(message.segment_id, set()).add(sender)
+        if message.requests_reply:
+            self._context.send_message(sender, self._build_report(message.segment_id))
 
     def check_timeouts(self) -> None:
         if self._context.clock.now >= self._announcement_time:
@@ -87,16 +89,26 @@ class ItemEraser:
             reports = self._reports.setdefault(segment_id, {})
             if includes_unchanged or reports.get(own_id, NO_ERASURES) != erasures:
                 reports[own_id] = erasures
-                message = ItemsErased(segment_id, erasures, self._store.has_durable_archive(segment_id))
-                for holder_id in self._context.list_other_holders(segment_id):
-                    self._context.send_message(holder_id, message)
+                self._send_report(self._build_report(segment_id))
+
+    def _build_report(self, segment_id: SegmentId) -> ItemsErased:
+        erasures = self._store.writer.durable_erasures.get(segment_id, NO_ERASURES)
+        return ItemsErased(segment_id, erasures, self._store.has_durable_archive(segment_id))
+
+    def _send_report(self, report: ItemsErased) -> None:
+        for holder_id in self._context.list_other_holders(report.segment_id):
+            self._context.send_message(holder_id, report)
 
     def _release_logs(self) -> None:
-        """Release a log with a deleted item without a durable catalog, if two other routers have the archive."""
-        for segment_id, peer_ids in self._archive_holder_ids.items():
-            is_closing = segment_id in self._store.catalog.markers and self._store.is_releasing(segment_id)
-            if is_closing and self._store.get_erasures(segment_id).deleted and count_routers(peer_ids) > 1:
+        """Release each closed segment's log without a durable catalog, if two other routers have the archive.
+
+        Segments share log files, so the log of any of them can keep another's erased text on the disk.
+        """
+        for segment_id in filter(self._store.is_releasing, self._store.catalog.markers):
+            if count_routers(self._archive_holder_ids.get(segment_id, ())) > 1:
                 self._store.writer.release_log(segment_id)
+            else:
+                self._send_report(replace(self._build_report(segment_id), requests_reply=True))
 
     def _expire_items(self, elapsed_seconds: float) -> None:
         catalog = self._store.catalog

@@ -246,6 +246,7 @@ class ItemsErased(JournalMessageBase, tag="je"):
     erasures: Erasures
     has_durable_archive: bool = False
     """The sender's disk has the segment's close marker and complete archive."""
+    requests_reply: bool = False
 
 
 class DeletionCheck(JournalMessageBase, tag="jdc"):
