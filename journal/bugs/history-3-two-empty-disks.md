@@ -33,3 +33,6 @@ Release 0.3.0 needed no command in this case.
 
 The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
 `test_history_3_segment_recovers_from_its_only_copy`.
+
+An independent reviewer of the tests (a model) noted that the 410 of a stream without any copy is avoidable: a router could send
+`journal_lost` with the count 0 from the ledger's released receipt. That was not built, and has no expected failure of its own.
