@@ -23,12 +23,32 @@ A drain ignores fenced copies.
 A later leader of the same log may have settled the receipt, so a leader confirms its leadership before it fences itself.
 A receipt that a restore has lost, or that `ledger release` has freed, is no evidence: its stream may still run.
 
+## Generations
+Every member sends `RecordGeneration` when it adopts a generation, and when it learns of a member's restart. The ledger keeps the
+highest, and returns it. An adopted generation is always committed, so a log that has neither it nor its proposal lacks a
+committed entry. No election within the assumptions chooses such a log, so stopping it stops no rightful leader.
+
+| Such a member | Why |
+|---|---|
+| Does not campaign, and steps down | It could only start a second history. |
+| Does not finish its recovery | A former leader that was only paused needs no election, and would count it. |
+| Still votes | The proposer may have died after the commit. The only other holder of the proposal then needs this vote. |
+| Delays readiness and a drain for 10 s only | Every member that was replaced while it was down is in this state for a moment. |
+
+The state is computed from the log, so it ends when the member adopts the generation. A forced term ignores it. A restarted member
+counts toward no commit until the first answer, or for 1.5 s from its start, which overlaps its recovery and election. A restored
+ledger, or a service without the operation, reports too low a generation, which stops nobody.
+
+The value is a row of `fences`, so the schema is unchanged. Generation 0 has none. Rows are deleted with the receipts of their hour, or
+of a later one; by then the receipts fence the segment.
+
 ## Options
 | Option | Verdict |
 |---|---|
 | A leader with a silent member commits only under a lease from the ledger | Not built. It closes open-9, and stops streams while the ledger and one member are down. |
 | Ask before each election only | It misses a paused leader, which needs no election. |
 | Ask at every change of leader | Not built. It adds a round trip to each failover, and a member that never restarted has no old disk. |
+| Read the generation with `FindFinishedReceipts`, at the takeover | Not built. The leader has committed a no-op by then, and a leader that never restarted does not ask. |
 | End the streams of a fenced copy | That is a second ending. |
 | Write a tombstone for a fenced copy | It would spread, and delete the true archive. |
 

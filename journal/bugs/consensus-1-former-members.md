@@ -27,29 +27,31 @@ Partly fixed: backups restored on former members still count as old disks. No ru
 backups of A, B and C at one instant, replace all three, and start the backups where they reach only each other. Their disks
 and messages are those of a power failure at that instant, after which they must advance.
 
-Such members now [stop](../ledger-fences.md) if the ledger has settled a stream that is open in their log
-(`test_restored_former_members_do_not_continue_a_settled_stream`). They still continue while all those streams are unsettled,
-or if they lack the ledger.
+An independent tester of the open bugs' proofs (a model) confirmed that proof, and noted that the ledger as an arbiter is a
+permitted fix. The ledger now has [each segment's highest generation](../ledger-fences.md#generations), and restored members that
+reach it commit nothing. On real processes, they had ended a stream of 258 delivered tokens with 3; now it ends with 258.
+`tests/simulation/test_generation_fences.py` covers that, a paused former leader, and rightful leaders after a restart, a restore
+of the ledger and a lost proposer. The cost is one operation per member for each change or restart, and a recovery that takes at
+least one round trip to the ledger, or 1.5 s during its outage.
 
-An independent tester of the open bugs' proofs (a model) confirmed the proof among routers, and noted that the ledger as
-an arbiter is a permitted fix. A restored ledger is no objection, because the guarantees exclude it. That fix needs:
+Restored members still continue in these cases:
 
-- the highest generation of each segment in the ledger, written before that generation commits anything;
-- a read of it, without a timeout, before a restarted member votes or reports a term;
-- both steps in the model checker.
+- The ledger does not answer them within 1.5 s. A later answer stops their leader.
+- No later member has reached the ledger since the replacement, or a restore has lost the record, and all their streams are unsettled.
+- Meanwhile they have changed their members as often as the true ones. If they did so more often, the ledger stops the true ones.
 
-It was not built, because it breaks "open streams continue while the ledger is unreachable". During an outage no member could
-be replaced, and no stream would survive a restart of its routers. With a timeout on the read it would only narrow the bug further.
+Closing these needs a write before each generation commits, and a read without a timeout. That was not built, because it breaks
+"open streams continue while the ledger is unreachable": no member could be replaced, and no stream would survive a restart of its routers.
 
 A smaller fix was built and rejected. After a restart of all members, their leader waited for `FindFinishedReceipts` without a
 timeout. In the simulator, restored members then did not continue a settled stream without the ledger, and rolling restarts
 needed no ledger. But valid keys must resume their streams during an outage, also after all routers restart
 (`test_open_stream_continues_after_a_restart_of_all_members` failed), and unsettled streams still forked. By the proof above, no
-fix can keep that promise for members that lack the ledger. For those that reach it, the generation in the ledger is still untried.
+fix can keep that promise for members that lack the ledger.
 
 An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
 `/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).
 
 The expected failures in `tests/known_issues/test_journal_issues.py` show what remains:
 `test_consensus_1_restored_former_members_commit_nothing` and
-`test_consensus_1_restored_former_members_do_not_continue_an_open_stream`.
+`test_consensus_1_restored_former_members_do_not_continue_an_open_stream_without_the_ledger`.

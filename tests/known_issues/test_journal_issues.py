@@ -40,10 +40,12 @@ def test_consensus_1_restored_former_members_commit_nothing():
     assert not has_second_history
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus-1: the ledger knows no generations")
-def test_consensus_1_restored_former_members_do_not_continue_an_open_stream():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus-1: only the ledger has the generation")
+def test_consensus_1_restored_former_members_do_not_continue_an_open_stream_without_the_ledger():
     with check_setup():
-        has_second_ending = can_end_again(*restore_former_members(is_stream_finished=False))
+        cluster, client, former_members = restore_former_members(is_stream_finished=False)
+        cluster.ledger.outage_started_at = cluster.events.now
+        has_second_ending = can_end_again(cluster, client, former_members)
 
     assert not has_second_ending
 
@@ -190,31 +192,3 @@ def test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit():
             cluster.advance_time(10)
 
         stop_gracefully(cluster, cluster.routers[router_index])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="absences-2: its committed no-op fails an assertion")
-def test_absences_2_obsolete_member_survives_the_snapshot_of_the_current_leader():
-    with check_setup():
-        cluster, _, former_members = start_stream(6)
-        open_client = cluster.open_stream(router=former_members[0], answer_length=3000, max_tokens=3000)
-        cluster.advance_time(1)
-        backups = {router: router.disks[0].copy() for router in former_members}
-        for router in former_members[1:]:
-            cluster.lose_router(router)
-            cluster.advance_time(15)
-        cluster.run_until(lambda: cluster.ledger.count_open_reservations() == 1, 120)
-        open_client.disconnect()
-        cluster.lose_router(former_members[0])
-        for router in cluster.routers:
-            router.pause()
-        for router, backup in backups.items():
-            cluster.isolate_router(router, cluster.routers)
-            router.disks[0] = backup
-            router.start()
-        cluster.advance_time(10)
-        cluster.network.blocked_links.clear()
-        for router in cluster.routers:
-            router.resume()
-
-    cluster.advance_time(20)  # The simulator raises the exceptions of its processes.
-    assert_resumption(cluster, open_client, former_members[0])

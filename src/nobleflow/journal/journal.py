@@ -175,7 +175,7 @@ class Journal:
         return any(
             peer_id in process_ids and peer_id < replica.process_id and peer_id != replica.leader_id
             for replica in self._replicas.values()
-            if not (replica.has_resigned or replica.is_fenced() or replica.is_unrecoverable())
+            if not (replica.has_resigned or replica.is_stopped() or replica.is_unrecoverable())
             for peer_id in replica.peer_ids
         )
 
@@ -185,7 +185,7 @@ class Journal:
             replica.peer_ids
             for replica in self._replicas.values()
             if not (replica.can_resign() or replica.is_resignation_confirmed or replica.is_forced())
-            and not (replica.log.configuration.has_vacancy() or replica.is_unrecoverable() or replica.is_fenced())
+            and not (replica.log.configuration.has_vacancy() or replica.is_unrecoverable() or replica.is_stopped())
             and (includes_recovering or replica.leader_id is not None or not replica.is_recovering())
         ]
 
@@ -348,7 +348,7 @@ class Journal:
         is_fetching = bool(source_ids) and not source_ids.isdisjoint(self._list_alive_peers(source_ids))
         has_archives = self._scrubber.has_verified_archives and not is_fetching
         return has_archives and all(
-            item.is_serving() or item.is_unrecoverable() or item.is_fenced() for item in self._replicas.values()
+            item.is_serving() or item.is_unrecoverable() or item.is_stopped() for item in self._replicas.values()
         )
 
     def list_closed_segments(self) -> list[SegmentId]:
@@ -370,7 +370,7 @@ class Journal:
             serving_count, leadership = replica.count_serving_members(), replica.leadership
             if replica.log.configuration.has_vacancy() or serving_count == REPLICA_COUNT or replica.has_resigned:
                 continue
-            if replica.is_fenced():
+            if replica.is_stopped():
                 continue
             resigned_count = leadership.count_resigned_followers() if leadership is not None else 0
             is_shutdown = resigned_count > 1 and overlapping_ids.issuperset(replica.peer_ids)
@@ -466,6 +466,7 @@ class Journal:
                 replica.send_periodic_messages()
                 self._replica_set.apply_eagerly(replica)
         for replica in self._replicas.values():
+            replica.generation_fence.submit_generation(replica.log)
             if replica.leadership is not None:
                 replica.leadership.check_fence()
             elif context.clock.now >= replica.election.earliest_timeout_time:

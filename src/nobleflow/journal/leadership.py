@@ -157,8 +157,10 @@ class Leadership:
         commit_index = indexes[-1] if is_forced else indexes[-2]
         if commit_index < self.first_index or commit_index <= self._replica.commit_index:
             return
-        self._is_commit_deferred = not is_forced and self._context.fences.awaits_ledger(self.absence_ended_at)
-        if self._is_commit_deferred or self._replica.is_fenced():
+        self._is_commit_deferred = not is_forced and (
+            self._context.fences.awaits_ledger(self.absence_ended_at) or self._replica.generation_fence.awaits_ledger()
+        )
+        if self._is_commit_deferred or self._is_fenced():
             return
         if not is_forced and (pending := self._log.get_pending_configuration()):
             # Nothing else commits in this generation, so the two retained voters hold all that did.
@@ -174,7 +176,7 @@ class Leadership:
                 self._append_configuration(retained_id, None)
 
     def check_fence(self) -> None:
-        if self._replica.is_fenced():
+        if self._is_fenced():
             self._replica.step_down("the ledger has a later state")
         elif self._is_commit_deferred:
             self._is_commit_deferred = False
@@ -309,6 +311,9 @@ class Leadership:
         progress.is_probing = True
         progress.is_serving = progress.can_commit = False
         self._context.peers.record_failure(peer_id)
+
+    def _is_fenced(self) -> bool:
+        return self._replica.is_fenced() or self._replica.lacks_generation()
 
     def _update_followers(self) -> None:
         last_index, now = self._log.last_index, self._context.clock.now

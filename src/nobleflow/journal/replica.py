@@ -6,6 +6,7 @@ from math import inf
 from nobleflow.journal.boots import Incarnations, raise_incarnation
 from nobleflow.journal.context import Context
 from nobleflow.journal.election import Election
+from nobleflow.journal.fences import GenerationFence
 from nobleflow.journal.health import MIN_ABSENCE_SECONDS
 from nobleflow.journal.interface import LogPosition
 from nobleflow.journal.leadership import Leadership
@@ -28,7 +29,7 @@ from nobleflow.journal.messages import (
 )
 from nobleflow.journal.recovery import Recovery
 from nobleflow.journal.segment_log import SegmentLog
-from nobleflow.journal.terms import get_next_forced_term, is_forced_term
+from nobleflow.journal.terms import get_first_term, get_next_forced_term, is_forced_term
 from nobleflow.journal.voter_configuration import VoterConfiguration
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
@@ -66,7 +67,7 @@ class Replica:
         self.is_obsolete = False
         """The ledger has settled a stream whose end this log lacks."""
         self.excluding_configuration: VoterConfiguration | None = None
-        """A committed configuration without this member, which must then drop its copy."""
+        """A committed configuration without this member, or one that its log has forked from. It must drop its copy."""
         self.has_resigned = False
         self.is_resignation_confirmed = False
         self._resignation_holder: tuple[ProcessId, int] | None = None
@@ -81,6 +82,7 @@ class Replica:
         self._deferred_messages: dict[tuple[ProcessId, type, bool], JournalMessage] = {}
         self._deferred_queries: dict[ProcessId, TermQuery] = {}
         self.has_restarted = not self._is_named_boot()
+        self.generation_fence = GenerationFence(context.fences, context.clock, has_restarted=self.has_restarted)
         if self.has_restarted:
             self._start_recovery()
 
@@ -100,6 +102,14 @@ class Replica:
     def is_fenced(self) -> bool:
         """Return whether a commit could give a stream a second ending. The copy then waits for the first one."""
         return (self.is_obsolete or self.segment_id in self.context.fences.released_ids) and not self.is_forced()
+
+    def lacks_generation(self) -> bool:
+        """Such a log lacks a committed entry, so it must not lead. It still votes, for a log that has the entry."""
+        return self.generation_fence.is_log_behind(self.log) and not self.is_forced()
+
+    def is_stopped(self) -> bool:
+        """Return whether no stream depends on this copy, so that neither readiness nor a drain waits for it."""
+        return self.is_fenced() or (self.lacks_generation() and self.generation_fence.has_configuration_timed_out())
 
     def has_recent_leader(self) -> bool:
         return self.context.clock.now - self._leader_heard_at < MIN_ABSENCE_SECONDS
@@ -471,16 +481,28 @@ class Replica:
             self.is_diverged = True
         if first_index > self.log.last_index:
             return
-        assert first_index > self.commit_index or self.is_forced(), (
+        if is_forked := self._has_forked(first_index):
+            logger.error("segment copy conflicts with a later generation", extra={"segment_id": self.segment_id.hex()})
+            self.is_diverged, self.excluding_configuration = True, self.log.configuration
+        assert first_index > self.commit_index or self.is_forced() or is_forked, (
             f"segment_id={self.segment_id.hex()}: conflict at index={first_index}, commit_index={self.commit_index}"
         )
         self.log.truncate_entries(first_index)
         self.commit_index = min(self.commit_index, first_index - 1)
         self._serving_index = min(self._serving_index, first_index)
 
+    def _has_forked(self, conflict_index: int) -> bool:
+        """Return whether former members committed that entry, as they can if they start from backups.
+
+        Only a recovering member may then start again with an empty log, because no commit has counted on it.
+        """
+        is_earlier = self.log.get_entry_term(conflict_index) < get_first_term(self.log.configuration.generation)
+        return conflict_index <= self.commit_index and is_earlier and self.is_recovering() and not self.is_forced()
+
     def _acknowledge_entries(self, leader_id: ProcessId) -> None:
         durable_index = min(self._matched_index, self.log.get_durable_index())
-        if self._recovery is not None and self._recovery.is_complete(durable_index) and self.log.is_term_durable():
+        is_complete = self._recovery is not None and self._recovery.is_complete(durable_index)
+        if is_complete and self.log.is_term_durable() and self._is_generation_accepted():
             if self.log.has_new_disk:
                 self.log.write_disk_recovery()
                 self.context.request_flush()
@@ -500,6 +522,9 @@ class Replica:
             has_recent_pre_vote=self.has_recent_pre_vote(),
         )
         self.send_message(leader_id, reply)
+
+    def _is_generation_accepted(self) -> bool:
+        return not (self.generation_fence.awaits_ledger() or self.lacks_generation())
 
     def _is_congested(self) -> bool:
         """Entries wait in memory for the log's disk, and before they are applied, for the archive's."""

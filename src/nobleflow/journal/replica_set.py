@@ -85,7 +85,9 @@ class ReplicaSet:
 
     def apply_eagerly(self, replica: Replica, group_count: int = FOLLOWER_APPLY_COUNT) -> None:
         if (configuration := replica.excluding_configuration) is not None:
-            self.send_configuration(replica.segment_id, configuration, configuration.member_ids)
+            self.send_configuration(
+                replica.segment_id, configuration, {*configuration.member_ids} - {replica.process_id}
+            )
             self._store.leave_segment(replica.segment_id, configuration)
             self.remove_replica(replica)
             return

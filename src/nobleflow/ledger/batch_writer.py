@@ -18,6 +18,7 @@ from nobleflow.protocol.ledger import (
     GetWallets,
     GetWorkerAccounts,
     ListDeletions,
+    RecordGeneration,
     ReservationOperation,
     Result,
     Settle,
@@ -101,6 +102,8 @@ def _select_shard(index: int, operation: TransactionOperation) -> int | None:
     """Return None if `operation` needs all shards. All services of a ledger must agree on this function."""
     if isinstance(operation, ReservationOperation | Settle) and operation.wallet_id is not None:
         return zlib.crc32(operation.wallet_id.encode()) % len(ALL_SHARDS)
+    if isinstance(operation, RecordGeneration):
+        return zlib.crc32(operation.segment_id) % len(ALL_SHARDS)
     if isinstance(
         operation, (GetWallets, GetReceipts, FindFinishedReceipts, GetWorkerAccounts, CountDeletions, ListDeletions)
     ):

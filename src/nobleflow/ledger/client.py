@@ -34,6 +34,7 @@ from nobleflow.protocol.ledger import (
     Operation,
     OperationError,
     ReceiptInfo,
+    RecordGeneration,
     ReleaseSegment,
     ReservationOperation,
     ReserveResult,
@@ -150,6 +151,9 @@ class LedgerClient:
         self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
+        self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
+
+    def record_generation(self, operation: RecordGeneration, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
     def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None:

@@ -11,7 +11,7 @@ from datetime import UTC, datetime
 import asyncpg
 
 from nobleflow.ledger.state import get_partition_range
-from nobleflow.ledger.storage import ARCHIVE_STATEMENTS
+from nobleflow.ledger.storage import ARCHIVE_STATEMENTS, build_delete_generations_statement
 
 MAX_HOURLY_TABLES = 8 * 24
 """More than the default retention period has, so that its receipts are dropped without having been moved."""
@@ -57,6 +57,7 @@ def build_delete_partition_statement(partition_time: int) -> str:
         DELETE FROM partitions WHERE partition_time = {partition_time:d};
         IF FOUND THEN
             {statements.replace("$1", start).replace("$2", end)};
+            {build_delete_generations_statement(partition_time)};
             {build_drop_statement(partition_time)};
         END IF;
     END $$"""

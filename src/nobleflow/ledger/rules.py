@@ -11,11 +11,13 @@ from nobleflow.ledger.expiry_rules import record_partition_write
 from nobleflow.ledger.fence_rules import (
     apply_unless_fenced,
     format_deletion_subject,
+    format_generation_subject,
     format_release_subject,
     get_deletion_range,
     list_deleted_indexes,
     list_fence_subjects,
     raise_fence,
+    record_generation,
 )
 from nobleflow.ledger.revocation_rules import (
     collect_credential_keys,
@@ -65,6 +67,7 @@ from nobleflow.protocol.ledger import (
     ReceiptInfo,
     ReceiptList,
     RecordDeletion,
+    RecordGeneration,
     Refund,
     RefundReceipt,
     ReissueCredential,
@@ -135,6 +138,8 @@ def collect_keys(operations: Iterable[TransactionOperation]) -> StateKeys:
                 keys.fence_subjects.add(format_deletion_subject(operation.receipt))
             case ListDeletions():
                 keys.fence_ranges.add(get_deletion_range(operation.segment_id))
+            case RecordGeneration():
+                keys.fence_subjects.add(format_generation_subject(operation.segment_id))
             case ReleaseSegment():
                 keys.segment_ids.add(operation.segment_id)
                 keys.revocation_subjects.add(format_segment_subject(operation.segment_id))
@@ -191,6 +196,8 @@ def apply_operation(state: LedgerState, operation: TransactionOperation) -> Resu
             return CountResult(int(format_deletion_subject(operation.receipt) in state.fences))
         case ListDeletions():
             return DeletionList(list_deleted_indexes(state, operation.segment_id))
+        case RecordGeneration():
+            return record_generation(state, operation)
         case ReleaseSegment():
             return _release_segment(state, operation.segment_id)
         case ReleaseReceipt():

@@ -40,6 +40,7 @@ from nobleflow.ledger.storage import (
     Query,
     Row,
     StorageUnavailableError,
+    build_delete_generations_statement,
     read_migrations,
 )
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS
@@ -123,6 +124,7 @@ class SqliteStorage:
             ).fetchone()
             for sql in (*ARCHIVE_STATEMENTS, "DELETE FROM receipts WHERE receipt >= $1 AND receipt < $2"):
                 _execute_query(connection, sql, (start, next_chunk[0] if next_chunk else end))
+            connection.execute(build_delete_generations_statement(partition_time))
             action = "UPDATE partitions SET is_exported = 1" if next_chunk else "DELETE FROM partitions"
             connection.execute(f"{action} WHERE partition_time = ?", (partition_time,))
         return next_chunk is None

@@ -5,7 +5,8 @@ from importlib import resources
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from nobleflow.ledger.expiry_rules import KEY_RETENTION_SECONDS
-from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet
+from nobleflow.ledger.fence_rules import format_generation_subject
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet, get_partition_range
 from nobleflow.network.errors import ConfigError
 
 OutcomeT = TypeVar("OutcomeT")
@@ -77,9 +78,9 @@ class LedgerStorage(Protocol):
     ) -> OutcomeT:
         """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
 
-        With fewer than all `shards`, it may change only their wallets and receipts, earnings and revenue, and with
-        none, only its commit marker. Calls on one storage must not overlap. Those on two storages conflict only if
-        they share a shard.
+        With fewer than all `shards`, it may change only their wallets, receipts and generations, earnings and
+        revenue, and with none, only its commit marker. Calls on one storage must not overlap. Those on two storages
+        conflict only if they share a shard.
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
@@ -92,6 +93,12 @@ class LedgerStorage(Protocol):
         """Bound the number of tables, without changing any answer. It needs a migrated database, but no open one."""
 
     def close(self) -> None: ...
+
+
+def build_delete_generations_statement(partition_time: int) -> str:
+    """It includes the segments of earlier hours, because an hour without a receipt has no partition."""
+    start, end = map(format_generation_subject, (b"", get_partition_range(partition_time)[1]))
+    return f"DELETE FROM fences WHERE subject >= '{start}' AND subject < '{end}'"
 
 
 def read_migrations(dialect: str, current_version: int) -> list[tuple[int, str]]:

@@ -449,6 +449,13 @@ class ListDeletions(Operation[DeletionList], tag="list_deletions"):
     segment_id: Annotated[bytes, Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
 
 
+class RecordGeneration(Operation[CountResult], tag="record_generation"):
+    """Record a committed generation of a segment's members. The count is the highest that was ever recorded for it."""
+
+    segment_id: Annotated[bytes, Meta(min_length=SEGMENT_ID_BYTES, max_length=SEGMENT_ID_BYTES)]
+    generation: Sequence
+
+
 class ReleaseSegment(Operation[CountResult], tag="release_segment"):
     """Settle every open reservation of the segment with no charge, and refuse its later reservations."""
 
@@ -515,6 +522,7 @@ TransactionOperation = (
     | RetireSecret
     | DeletionOperation
     | ListDeletions
+    | RecordGeneration
     | ReleaseSegment
     | ReleaseReceipt
 )
@@ -586,6 +594,8 @@ class LedgerPort(Protocol):
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None: ...
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None: ...
+
+    def record_generation(self, operation: RecordGeneration, callback: Callable[[CountResult], None]) -> None: ...
 
     def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None: ...
 

@@ -206,6 +206,7 @@ class RouterCore:
             is_peer_retired=lambda key: (peer := membership.get_peer(key)) is not None and peer.is_retired,
             list_dead_peers=lambda: [peer.info.process_id for peer in membership.list_peers() if not peer.is_alive],
         )
+        self.journal.fences.record_generation = ledger.record_generation
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()

@@ -3,8 +3,16 @@ import pytest
 
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.link import serve_links
-from nobleflow.protocol.ledger import Audit, LedgerRequest, Settle, SettleResult
-from tests.integration.ledger.support import LINK_OPTIONS, Client, build_reserve
+from nobleflow.protocol.ledger import (
+    Audit,
+    CountResult,
+    LedgerRequest,
+    OperationError,
+    RecordGeneration,
+    Settle,
+    SettleResult,
+)
+from tests.integration.ledger.support import LINK_OPTIONS, Client, build_reserve, create_segment_id
 from tests.support import wait_until
 
 
@@ -24,6 +32,16 @@ class ScriptedService:
 
     def handle_close(self):
         pass
+
+
+async def test_service_without_generations_reports_none(allocate_port):
+    service, port, results = ScriptedService(OperationError("invalid", "invalid operation")), allocate_port(), []
+    server = await serve_links("127.0.0.1", port, LINK_OPTIONS, service.accept_link)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        client.record_generation(RecordGeneration(create_segment_id(), 2), results.append)
+
+        assert await wait_until(lambda: results) == [CountResult(0)]
+    server.close()
 
 
 async def test_undecodable_answer_fails_a_command_but_not_a_settlement(allocate_port):

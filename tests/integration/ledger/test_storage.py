@@ -16,7 +16,7 @@ from nobleflow.ledger.retention import RetentionPolicy, delete_expired_partition
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.state import LedgerState
 from nobleflow.network.errors import ConfigError
-from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
+from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
     Audit,
     CreateWallets,
@@ -26,6 +26,8 @@ from nobleflow.protocol.ledger import (
     GetWallets,
     GetWorkerAccounts,
     ListReceipts,
+    RecordDeletion,
+    RecordGeneration,
     Refund,
     RefundReceipt,
     ReissueCredential,
@@ -221,6 +223,28 @@ async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balanc
     adapter.close()
     assert len(read_exported_receipts(policy.export_directory)) == 1201
     assert await is_deleted()
+
+
+async def test_highest_generation_of_a_segment_is_kept_until_its_receipts_are_deleted(ledger, database, tmp_path):
+    async def record_generations(generation):
+        return [(await ledger.execute(RecordGeneration(key, generation))).count for key in segment_ids]
+
+    (reserve,) = await settle_old_receipts(ledger, database, 1)
+    hour_without_receipts_id, recent_id = create_segment_id(30 * DAY_SECONDS), create_segment_id()
+    segment_ids = hour_without_receipts_id, parse_receipt(reserve.receipt).segment_id, recent_id
+    await ledger.execute(RecordDeletion(reserve.receipt))
+    await ledger.execute(SetConcurrencyLimit("alice", 5))
+    other_fences = set(await database.run_sql("SELECT * FROM fences"))
+    assert await record_generations(0) == [0, 0, 0]
+    assert set(await database.run_sql("SELECT * FROM fences")) == other_fences
+    assert await record_generations(3) == await record_generations(2) == [3, 3, 3]
+
+    adapter = await open_with_expired_receipts(database, RetentionPolicy(7 * DAY_SECONDS, tmp_path))
+    await delete_expired_partitions(adapter, tmp_path / "exports")
+    adapter.close()
+
+    assert await record_generations(0) == [0, 0, 3]
+    assert set(await database.run_sql("SELECT * FROM fences")) > other_fences
 
 
 async def test_export_of_a_restored_hour_keeps_the_earlier_file(ledger, database, tmp_path):

@@ -113,7 +113,7 @@ class LedgerLink:
         self._ledger.events.schedule(self._draw_delay(), self._deliver_operation, operation, callback)
 
     read_wallets, release_segment, submit_deletion, list_deletions = reserve, settle, settle, settle
-    find_finished_receipts = settle
+    find_finished_receipts = record_generation = settle
 
     def _deliver_operation(self, operation, callback):
         ledger = self._ledger
