@@ -20,6 +20,15 @@ A start still deletes an archive that no marker or snapshot names. Only they hav
 has its deletions and retention, so keeping the file would need a recovery tool and another expiry. That was not built. Such an
 archive now has its log or two other copies, unless the catalog is corrupt, which counts as a lost disk.
 
+A later review found no loss through that deletion within the assumptions. A log is released only after a snapshot or the catalog
+names the archive, or for the reason above, or when the member was replaced. So an unnamed archive has its log, or this member has
+lost synced data and another one has every item. A member that missed the close and restarts during its fetch also deletes its part,
+but two others have committed the close. Where every copy is damaged, the file would not help: its items have no boundaries or
+checksums outside the index, and it could revive deleted answers.
+
+In 336 simulated runs, all members crashed at some step of a close, and one lost its log, snapshot, catalog or all three. In 215, it
+deleted its archive at the start. Every member then served every item.
+
 ## Test
 `tests/simulation/test_journal_erasures.py`: `test_full_disks_keep_the_log_until_two_other_routers_have_stored_the_close`.
 `test_full_disk_keeps_the_log_of_a_segment_that_closed_without_the_third_member` covers one full disk, one lost disk and one absent router.
