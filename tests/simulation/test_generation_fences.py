@@ -107,6 +107,25 @@ def test_paused_former_leader_commits_nothing_with_restored_followers(ledger, ha
     assert get_commit_indexes(cluster, [a]) == commit_indexes
 
 
+def test_restored_leader_waits_for_the_ledger_after_its_followers_have_timed_out(ledger):
+    cluster = ConfigurationCluster()
+    leader, *followers = former_members = cluster.nodes[:3]
+    backups = {node: node.disk.copy() for node in former_members}
+    cluster.replace_all_members()
+    cluster.partition(former_members, cluster.nodes[3:])
+    ledger.pending_calls = []
+    for node in followers:
+        node.start(backups[node])
+    cluster.advance_time(2)
+    leader.start(backups[leader])
+    cluster.advance_time(1.2)
+    assert leader.journal.is_leading(cluster.segment_id)
+    ledger.answer_pending_calls()
+    cluster.advance_time(5)
+
+    assert get_commit_indexes(cluster, former_members) == [0, 0, 0]
+
+
 def test_late_answer_stops_restored_former_members():
     cluster, client, former_members = restore_former_members(is_stream_finished=False)
     cluster.ledger.outage_started_at = cluster.events.now
