@@ -27,9 +27,14 @@ class ServiceClocks:
         """By clock id, oldest first: a reading, and the local times between which the service took it."""
 
     def record_reading(self, reading: ClockReading | None, sent_at: float, received_at: float) -> None:
+        """A slow response does not replace a more precise sample with which it agrees."""
         if reading is not None:
-            self._samples.pop(reading.clock_id, None)
-            self._samples[reading.clock_id] = reading.seconds, sent_at, received_at
+            sample = reading.seconds, sent_at, received_at
+            known = self.convert_to_local(ClockInterval(reading.clock_id, reading.seconds, reading.seconds))
+            previous_sample = self._samples.pop(reading.clock_id, sample)
+            if known and known.min_seconds <= received_at and sent_at <= known.max_seconds:
+                sample = previous_sample if known.max_seconds - known.min_seconds < received_at - sent_at else sample
+            self._samples[reading.clock_id] = sample
             if len(self._samples) > MAX_CLOCK_COUNT:
                 del self._samples[next(iter(self._samples))]
 

@@ -27,3 +27,19 @@ def test_interval_includes_the_period_in_which_the_clock_was_stopped():
     clocks.record_reading(ClockReading(b"a", 502), 62, 62)
     [interval] = clocks.list_intervals(end, local_end)
     assert interval.min_seconds <= 470 and interval.max_seconds >= 530
+
+
+def test_slow_response_does_not_replace_a_precise_sample():
+    clocks = ServiceClocks()
+    clocks.record_reading(ClockReading(b"a", 500), 0, 0.002)
+    clocks.record_reading(ClockReading(b"a", 504), 1.5, 4.001)
+    interval = clocks.get_interval(5)
+    assert 504.9 < interval.min_seconds <= 505 <= interval.max_seconds < 505.1
+
+
+def test_slow_response_replaces_a_precise_sample_that_it_contradicts():
+    clocks = ServiceClocks()
+    clocks.record_reading(ClockReading(b"a", 500), 0, 0.002)
+    clocks.record_reading(ClockReading(b"a", 604), 1.5, 4.001)
+    interval = clocks.get_interval(5)
+    assert interval.min_seconds <= 605 <= interval.max_seconds
