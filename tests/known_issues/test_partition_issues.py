@@ -124,3 +124,19 @@ def test_regressions_2_guest_offers_its_slots_although_the_announcement_of_its_l
         assert ends[0] == ("stop", 5) and not client.is_finished
 
     assert ends[1] == ("stop", 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="partitions-2: half of the routers are no minority")
+def test_partitions_2_idle_worker_leaves_half_of_the_routers_without_the_ledger():
+    with check_setup():
+        cluster = SimulatedCluster(router_count=4).start()
+        isolated_routers, connected_routers = cluster.routers[:2], cluster.routers[2:]
+        worker = cluster.add_worker(router=isolated_routers[0])
+        cluster.advance_time(2)
+        assert worker.link.process.router in isolated_routers
+        for router in isolated_routers:
+            cluster.isolate_router(router, connected_routers)
+            router.processes[0].core._ledger.get_outage_seconds = lambda: 60
+        cluster.advance_time(25)
+
+    assert worker.link.process.router in connected_routers

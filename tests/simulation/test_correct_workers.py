@@ -208,6 +208,26 @@ def test_idle_worker_leaves_a_router_without_a_quorum():
     assert list(settle_stream(cluster, client)) == [idle_worker.worker_id]
 
 
+@pytest.mark.parametrize("fault", ["crash", "drain", "low_space"])
+def test_router_that_commits_a_stream_accepts_its_worker_although_no_segment_can_open(fault):
+    cluster = SimulatedCluster().start()
+    _, follower, worker_router = cluster.routers
+    worker = cluster.add_worker(router=worker_router, decode_tokens_per_second=10)
+    client = start_stream(cluster, 300)
+    if fault == "low_space":
+        for router in cluster.routers:
+            router.disks[0].free_bytes = cluster.config.journal_min_free_bytes // 2
+    else:
+        follower.processes[0].core.start_drain()  # It keeps running, as for a long OpenAI answer.
+    cluster.advance_time(3)
+    if fault == "drain":
+        worker_router.processes[0].core.start_drain()
+        cluster.advance_time(3)
+    worker_router.kill()
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 300}
+
+
 def test_job_without_a_quorum_does_not_keep_its_worker_moving():
     cluster = SimulatedCluster(router_count=5).start()
     worker = cluster.add_worker(router=cluster.routers[0])

@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
-from tests.simulation.cluster.attrition import SECONDS_BETWEEN_LOSSES, drain_router
+from tests.simulation.cluster.attrition import DRAIN_TIMEOUT_SECONDS, SECONDS_BETWEEN_LOSSES, drain_router
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -188,7 +188,10 @@ def test_drain_waits_for_an_election_that_needs_its_vote(router_count):
     cluster.events.schedule(0.6, setattr, leader.disks[0], "is_failing", True)
     cluster.events.schedule(0.6, cluster.lose_router, lost)
     cluster.events.schedule(7, setattr, leader.disks[0], "is_failing", False)
-    drain_router(cluster, drained)
+    core = drained.processes[0].core
+    core.start_drain()
+    cluster.run_until(core.resign, DRAIN_TIMEOUT_SECONDS)  # The condition on which a process exits with 0.
+    cluster.advance_time(0.1)
     drained.kill()
     drained.start()
     assert_progress(cluster, client)

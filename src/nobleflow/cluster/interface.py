@@ -14,7 +14,7 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     """What a process advertises about itself."""
 
     is_serving: bool = False
-    """It accepts workers and new streams."""
+    """It accepts workers and readers. For new streams, another router must also have `accepts_segments`."""
     accepts_segments: bool = False
     """It may be chosen as a follower: it is not draining and its disk is healthy."""
     stream_count: int = 0

@@ -383,11 +383,17 @@ class RouterCore:
         now = self._clock.monotonic()
         is_draining = self._drain is not None
         return ProcessLoad(
-            is_serving=self._allocator.has_quorum and not (is_draining or self._is_secret_missing),
+            is_serving=self._can_advance_streams() and not (is_draining or self._is_secret_missing),
             accepts_segments=self.journal.is_storage_healthy() and not is_draining,
             stream_count=len(self._streams) - self.metrics.pending_settlement_count,
             pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._registry.pools.items()},
             is_draining=is_draining,
+        )
+
+    def _can_advance_streams(self) -> bool:
+        """Open segments need workers even if no peer takes new ones, because each drains or is low on disk space."""
+        return self._allocator.has_quorum or any(
+            self.journal.get_leader(segment_id) is not None for segment_id in self.journal.list_open_segments()
         )
 
     # Callbacks of the parts.

@@ -89,8 +89,7 @@ class Drain:
         self._elapsed_seconds = elapsed_seconds = now - self._started_at
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
-            has_serving_peer = any(peer.load.is_serving for peer in self._reachability.list_remote_peers())
-            is_urgent = not has_serving_peer or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
+            is_urgent = not self._can_peer_open_segment() or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
             draining_ids = self._list_draining_peers()  # They would transfer the leadership back.
             for segment in self._table.list_led_segments():
                 if is_urgent or len(segment.streams) <= _MAX_TRANSFERRED_STREAMS:
@@ -100,6 +99,11 @@ class Drain:
             self._move_readers(now)
         else:
             self._early_readers = set(self._list_resumable_readers())
+
+    def _can_peer_open_segment(self) -> bool:
+        peers = self._reachability.list_remote_peers()
+        healthy_router_ids = {peer.info.router_id for peer in peers if peer.load.accepts_segments}
+        return len(healthy_router_ids) > 1 and any(peer.load.is_serving for peer in peers)
 
     def _is_needed_by_segment(self) -> bool:
         """Return whether a segment can still elect a leader or replace a member, which it could not after this exit."""

@@ -1,0 +1,40 @@
+"""Open bugs of non-streaming calls on silent connections. Each test asserts the promised behavior. See journal/bugs."""
+
+import asyncio
+import struct
+from unittest.mock import Mock
+
+import pytest
+
+from nobleflow.api.http.liveness import compute_recheck_delay
+from nobleflow.client import openai as transport
+from tests.known_issues.setup_checks import check_setup
+from tests.support import wait_until
+from tests.unit.client.test_close_reports import NO_RESPONSE, REQUEST, encode_response, serve_responses
+from tests.unit.client.test_openai_transport import create_sdk
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="partitions-4: the silence includes 2 s without a probe")
+def test_partitions_4_idle_connection_survives_two_lost_keepalive_probes():
+    """The probes were sent 2 s and 3 s after the last acknowledgement, so the outage may have lasted 1 s."""
+    tcp_info = struct.pack("2xBB52xI", 0, 2, 4_000)
+
+    assert compute_recheck_delay(Mock(getsockopt=Mock(return_value=tcp_info))) is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sdks-2: the first attempt has no timeout")
+async def test_sdks_2_non_streaming_call_ends_at_its_retry_timeout(monkeypatch):
+    monkeypatch.setattr(transport, "WHOLE_ANSWER_HEDGE_SECONDS", 0.05)
+    async with (
+        serve_responses([NO_RESPONSE]) as silent_router,
+        serve_responses([encode_response(503)]) as failing_router,
+        create_sdk([silent_router.url, failing_router.url], retry_timeout_seconds=0.2) as sdk,
+    ):
+        call = asyncio.create_task(sdk.chat.completions.create(**REQUEST))
+        with check_setup():
+            await wait_until(lambda: failing_router.calls)
+        done_calls, _ = await asyncio.wait([call], timeout=2)
+        call.cancel()
+        await asyncio.gather(call, return_exceptions=True)
+
+    assert done_calls
