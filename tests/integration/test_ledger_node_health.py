@@ -49,13 +49,19 @@ async def test_primary_with_a_full_disk_leaves_the_cluster_until_it_has_space(st
     assert {item.process for item in primary.pop_unplanned_exits()} <= {"etcd"}
 
 
-@pytest.mark.parametrize("reader", ["clone", "scan"])
-async def test_primary_with_a_damaged_page_switches_over(start_cluster: ClusterFactory, reader: str) -> None:
+@pytest.mark.parametrize(
+    ("reader", "header"),
+    [("clone", bytes(8)), ("scan", bytes(8)), ("clone", bytes(24))],
+    ids=["clone", "scan", "clone_of_a_zeroed_header"],
+)
+async def test_primary_with_a_damaged_page_switches_over(
+    start_cluster: ClusterFactory, reader: str, header: bytes
+) -> None:
     cluster, (primary, standby, _) = await start_ledger(start_cluster)
     await deposit_credits(cluster, 777)
     # No batch reads this table. It is empty, so its first page is not in the buffer cache.
     path = await fetch_value(primary, "SELECT pg_relation_filepath('archived_charges')", "nobleflow")
-    (primary.data_directory / "servers/postgres" / path).write_bytes(bytes(8).ljust(8192, b"\xa5"))
+    (primary.data_directory / "servers/postgres" / path).write_bytes(header.ljust(8192, b"\xa5"))
 
     if reader == "clone":
         await cluster.restart(standby, disk="empty")

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -18,7 +19,7 @@ from nobleflow.ledger.node.binaries import build_server_command, find_postgres_d
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import Audit, Deposit
 from tests.conftest import ClusterFactory
-from tests.integration.test_ledger_node_durability import connect_database, fetch_value
+from tests.integration.test_ledger_node_durability import connect_database, fetch_value, wait_for_status
 from tests.support import wait_until
 
 MANUAL_FILE = Path(__file__).parents[2] / "docs/ledger-failover.md"
@@ -38,7 +39,7 @@ def read_commands(heading: str) -> str:
 
 async def run_commands(commands: str, server_directory: Path, directory: Path, **variables: str) -> None:
     command = build_server_command(["bash", "-ec", commands], server_directory, parent_death_signal="KILL")
-    environment = {"PATH": f"{find_postgres_directory()}:{os.defpath}", **variables}
+    environment = {"PATH": f"{find_postgres_directory()}:{Path(sys.executable).parent}:{os.defpath}", **variables}
     await asyncio.to_thread(subprocess.run, command, cwd=directory, env=environment, check=True)
 
 
@@ -79,6 +80,28 @@ async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, wo
     shutil.rmtree(work_directory / "backup")
     await restore_backup(cluster, work_directory, "Restore a dump")
     await assert_wallet_is_usable(cluster, 123)
+
+
+@pytest.mark.parametrize("header", [bytes(8), b""], ids=["wrong_checksum", "garbage_header"])
+async def test_backup_of_a_damaged_page_fails_and_succeeds_after_the_switchover(
+    start_cluster: ClusterFactory, work_directory: Path, header: bytes
+) -> None:
+    cluster = await start_cluster(ledger="postgres", router_count=0)
+    await cluster.create_wallet(123, "saved")
+    primary, *standbys = await wait_until_fully_replicated(cluster)
+    # No batch reads this table, and it is empty.
+    path = await fetch_value(primary, "SELECT pg_relation_filepath('archived_charges')", "nobleflow")
+    (primary.data_directory / "servers/postgres" / path).write_bytes(header.ljust(8192, b"\xa5"))
+
+    with pytest.raises(subprocess.CalledProcessError):
+        await create_backups(cluster, work_directory)
+
+    assert not (work_directory / "ledger.dump").exists(), "the base backup must fail, not pg_dump after it"
+    await wait_for_status(cluster, standbys, "primary")
+    await wait_until_fully_replicated(cluster)
+    shutil.rmtree(work_directory / "backup")
+    await create_backups(cluster, work_directory)
+    assert (work_directory / "backup" / path).read_bytes() == b""
 
 
 async def test_conversion_of_a_damaged_dump_fails(work_directory: Path) -> None:

@@ -17,6 +17,7 @@ from typing import IO
 import psutil
 
 from nobleflow.ledger.node.history import is_directory_empty, is_superseded, read_history, read_system_id
+from nobleflow.ledger.node.page_headers import find_invalid_pages
 from nobleflow.network.accepted_files import open_copy
 from nobleflow.network.files import sync_path
 
@@ -39,6 +40,13 @@ class ReplacementError(Exception):
 
 class SourceLostError(Exception):
     """No primary responds, or another server has become the primary."""
+
+
+class DamagedPageError(Exception):
+    """The primary has a page with a damaged header."""
+
+
+BACKUP_ERRORS = (DamagedPageError, SourceLostError, subprocess.CalledProcessError)
 
 
 def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: bool = False) -> None:
@@ -66,17 +74,32 @@ def clone_primary(
     binary_directory: Path, dsn: str, directory: Path, staging_directory: Path, *, is_unreadable: bool = False
 ) -> None:
     shutil.rmtree(staging_directory, ignore_errors=True)
-    _run_base_backup(binary_directory, dsn, staging_directory)
+    create_verified_backup(binary_directory, dsn, staging_directory, CLONE_LABEL)
     replace_database(directory, staging_directory, is_unreadable=is_unreadable)
     shutil.rmtree(staging_directory, ignore_errors=True)
 
 
-def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path) -> None:
+def create_verified_backup(binary_directory: Path, dsn: str, output_directory: Path, label: str) -> None:
+    """A read during a write can also give an invalid header, so only a page that has one in two backups is damaged."""
+    previous_pages: set[tuple[str, int]] = set()
+    while True:
+        if (timeline := _fetch_primary_timeline(binary_directory, dsn)) is None:
+            raise SourceLostError("no primary responds")
+        _run_base_backup(binary_directory, dsn, output_directory, label, timeline)
+        if not (invalid_pages := set(find_invalid_pages(output_directory))):
+            return
+        if damaged_pages := invalid_pages & previous_pages:
+            _report_damaged_page(binary_directory, dsn, timeline)
+            path, page_index = min(damaged_pages)
+            raise DamagedPageError(f"the primary of {timeline=} has a damaged page header: {path=}, {page_index=}")
+        previous_pages |= invalid_pages
+        shutil.rmtree(output_directory, ignore_errors=True)
+
+
+def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path, label: str, timeline: str) -> None:
     """pg_basebackup has no timeout, and is silent during a long checkpoint. A second connection probes its source."""
-    if (timeline := _fetch_primary_timeline(binary_directory, dsn)) is None:
-        raise SourceLostError("no primary responds")
-    options = [f"--dbname={dsn}", f"--pgdata={output_directory}", f"--label={CLONE_LABEL}"]
-    command = [str(binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot", "--no-manifest"]
+    options = [f"--dbname={dsn}", f"--pgdata={output_directory}", f"--label={label}"]
+    command = [str(binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot"]
     with (
         _report_checksum_error(binary_directory, dsn, timeline) as error_file,
         subprocess.Popen(command, stderr=error_file, env=os.environ | {"LC_ALL": "C"}) as backup,
@@ -105,10 +128,16 @@ def _report_checksum_error(binary_directory: Path, dsn: str, timeline: str) -> I
         finally:
             error_file.seek(0)
             sys.stderr.write(error_text := error_file.read())
-            if "checksum error occurred" in error_text and _fetch_primary_timeline(binary_directory, dsn) == timeline:
-                options = [f"--command=NOTIFY {CHECKSUM_ERROR_CHANNEL}", f"{dsn}&dbname=postgres"]
-                with contextlib.suppress(subprocess.SubprocessError):
-                    subprocess.check_output([binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS)
+            if "checksum error occurred" in error_text:
+                _report_damaged_page(binary_directory, dsn, timeline)
+
+
+def _report_damaged_page(binary_directory: Path, dsn: str, timeline: str) -> None:
+    """Notify the primary of `timeline`, which then switches over. Its successor is not notified."""
+    if _fetch_primary_timeline(binary_directory, dsn) == timeline:
+        options = [f"--command=NOTIFY {CHECKSUM_ERROR_CHANNEL}", f"{dsn}&dbname=postgres"]
+        with contextlib.suppress(subprocess.SubprocessError):
+            subprocess.check_output([binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS)
 
 
 def _fetch_primary_timeline(binary_directory: Path, dsn: str) -> str | None:
@@ -131,5 +160,5 @@ if __name__ == "__main__":
             Path(sys.argv[4]),
             is_unreadable=UNREADABLE_OPTION in sys.argv[5:],
         )
-    except (ReplacementError, SourceLostError, subprocess.CalledProcessError) as error:
+    except (ReplacementError, *BACKUP_ERRORS) as error:
         sys.exit(str(error))

@@ -20,7 +20,7 @@ from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 _CHECK_INTERVAL_SECONDS = 0.5
 _QUERY_TIMEOUT_SECONDS = 2.0
 _SWITCHOVER_TIMEOUT_SECONDS = 30.0
-# It omits a base backup's failure unless the file has several (basebackup.c), so a clone sends a notification.
+# It omits a base backup's failure unless the file has several (basebackup.c), so clone.py sends a notification.
 _FAILURE_COUNT_QUERY = "SELECT coalesce(sum(checksum_failures), 0)::bigint FROM pg_stat_database"
 _POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
