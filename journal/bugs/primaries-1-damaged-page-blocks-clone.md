@@ -22,5 +22,5 @@ uncleanly, so it often needs a clone too, and with an empty third node commits w
 pg_basebackup accepted only a clone of a standby.
 
 **Cost.** Two queries per second on the primary. Commits wait during the switchover; with two nodes, until the old primary
-is a synchronous standby. The damaged node logs an error, but is not repaired, and `ledger status` does not show it. A read
+is a synchronous standby. The damaged node logs an error, but is not repaired; [`ledger status` shows it](etcd-2-status-omits-damaged-page.md). A read
 error other than a checksum failure causes a failover only if it fails batches.

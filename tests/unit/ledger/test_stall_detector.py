@@ -5,7 +5,9 @@ from collections.abc import Callable
 
 import pytest
 
+from nobleflow.cli.ledger_node import _describe_node
 from nobleflow.ledger.activity import ServiceActivity
+from nobleflow.ledger.node.config import Member
 from nobleflow.ledger.node.damaged_pages import can_switch_over
 from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
 from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, StallDetector
@@ -96,3 +98,16 @@ def test_switchover_needs_synchronous_standbys_that_are_intact_and_upgraded() ->
     assert not can_switch_over([build_peer(role="catching_up")])
     assert not can_switch_over([build_peer(), build_peer(has_damaged_page=True)])
     assert not can_switch_over([build_peer(), build_peer(service=None)])
+
+
+def test_ledger_status_shows_a_damaged_page():
+    def get_reason(**fields):
+        status = NodeStatus(attempt_id="node", role="synchronous_standby", **fields)
+        return _describe_node(Member("127.0.0.1", 8430), status)["waiting_reason"]
+
+    assert get_reason() is None
+    assert get_reason(has_damaged_page=True) == "database has a damaged page"
+    assert (
+        get_reason(has_damaged_page=True, has_silent_peer=True)
+        == "no response from a peer; database has a damaged page"
+    )

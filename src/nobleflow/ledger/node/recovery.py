@@ -94,6 +94,11 @@ class NodeStatus(Struct, kw_only=True):
             return "the ledger service cannot write to its database"
         return None
 
+    def describe_problem(self) -> str | None:
+        """A damaged page is not a fault of `find_fault`, because its repair waits for `is_fully_replicated`."""
+        damage = "database has a damaged page" if self.has_damaged_page else None
+        return "; ".join(filter(None, [self.waiting_reason or self.find_fault(), damage])) or None
+
 
 class FormationError(Exception):
     """The databases cannot form a cluster without an operator's decision."""
