@@ -20,19 +20,31 @@ The primary was killed and restarted, and its successor's links slowed down at i
    promoted.
 2. A standby follows a new primary only after reading its history. `LedgerHa._fetch_history` has a timeout of 1 s for a
    new TLS connection and a query together.
+3. The watchdog's probe had the same timeout for a new connection. It never connected, so the first synchronous standby
+   revoked the leader lock every few seconds, and the primary took it again.
+4. While the old primary is away, etcd's quorum needs the slow link. At 600 ms a follower's request then exceeds the
+   timeouts of 1 s in Patroni and in the startup barrier, so the old primary cannot join.
+
+## Partial fix
+
+Causes 2 and 3 are fixed. The timeout of `_fetch_history` doubles from 1 s to 8 s for one leader lock, and the probe has 4 s
+to connect. With only the first change, cause 3 stopped the ledger again.
+
+Deposits resumed after 9 s and 12 s in 2 of 2 runs at 200 ms. At 340 ms they resumed in one run with an MTU of 60,000,
+but not in one with 1,500 (cause 1: `terminating walreceiver due to timeout`). At 600 ms they did not (cause 4).
 
 ## Other attempts and options
 
-No fix was tried. A longer timeout in `_fetch_history`, and longer replication timeouts while the key names no standby,
-might let one enter it.
+Longer replication timeouts would lengthen the stall after every silent failure of a standby, and longer etcd timeouts every
+failover. Neither was tried.
 
 ## Test
 
-`test_latency_1_*` in `tests/known_issues/test_ledger_latency_issues.py` shows cause 2 in virtual time, with a mock
-connection that needs six round trips. It does not cover PostgreSQL's replication timeouts.
+`test_standby_follows_a_new_primary_with_slow_links` and `test_probe_connects_to_a_primary_with_slow_links` cover the fixed
+causes. `test_latency_1_*` in `tests/known_issues/test_ledger_latency_issues.py` shows cause 4 in virtual time. No test
+covers PostgreSQL's replication timeouts.
 
-## Review of the changed test
+## Cost
 
-`LedgerHa` now replaces `get_replica_timeline`, so the mock is set after its construction. An independent reviewer of
-the tests (a model) found the test as strict: both cases fail at the last assertion, and pass if the timeout of
-`_fetch_history` is 5 s.
+Reading the history blocks Patroni's loop on a standby for up to 8 s instead of 1 s, after earlier timeouts with the same
+leader. After a partition, the probe can reconnect about 1 s later.

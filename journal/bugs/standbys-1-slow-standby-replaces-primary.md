@@ -1,6 +1,6 @@
 # standbys-1: A retained slow standby replaces the healthy primary, and stops the ledger
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -21,13 +21,23 @@ again after the clone in 2 of 2. The control, which cuts the links instead, pass
 meanwhile, so `Watchdog._watch_commits` on the slow standby revokes the leader lock with `excludes_leader=True`. It does
 not check whether the third node reaches the primary.
 
+## Fix
+
+A standby does not replace a stalled primary while the primary needs over 0.3 s to respond and the third node is slow or
+absent too. As the primary it would get no standby. The rule only omits a revocation, so it cannot lose a commit.
+
+At 600 and 800 ms, the slow standby became the primary and stopped the ledger in 2 of 2 runs before the fix. In 2 of 2
+after it, the primary stayed and committed at its full rate after the clone.
+
 ## Other attempts and options
 
-No fix was tried. The fix of storage-5 was kept, because that bug needed only one slow node, and this one needs two
-impaired nodes. A standby might skip the revocation while both of its own links are slow and the third node reaches the
-primary.
+None failed. Requiring `has_primary_contact` of the third node would miss one that is down or still waits to join.
 
 ## Test
 
-`test_standbys_1_*` in `tests/known_issues/test_ledger_latency_issues.py` shows the revocation in virtual time. Its mock
-sync key always names the slow standby, so a fix that changes only the retention needs another test.
+`test_standby_with_only_slow_links_does_not_replace_a_stalled_primary`.
+
+## Cost
+
+If all links are slow, or the primary's are while a node is down, a primary that responds but commits nothing is not
+replaced. If the third node is not fast, the replacement of a stalled primary waits up to 6 s longer for the two responses.

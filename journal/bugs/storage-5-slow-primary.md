@@ -22,6 +22,7 @@ With a round trip of 600 ms between the primary and both standbys, no deposit su
    step of Patroni, which the model of the ledger already allows for any time.
 2. Commits are sampled until the silence counts as a failure, and the sampling interval includes the response time.
 3. An etcd leader transfers its leadership if both peers need over 0.3 s for three consecutive responses.
+   [etcd-1](etcd-1-leadership-moves-between-slow-nodes.md) replaced this rule.
 
 latency-1 remains.
 

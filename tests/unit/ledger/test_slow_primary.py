@@ -1,8 +1,9 @@
-"""A primary with slow links keeps a failover candidate, is replaced by it, and releases etcd's leadership."""
+"""With slow links, the leader lock and etcd's leadership move only to a node whose links are faster."""
 
 import asyncio
 import itertools
 import json
+import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,7 +12,7 @@ from patroni.dcs import Member as PatroniMember
 from patroni.dcs import SyncState
 
 from nobleflow.ledger.activity import ServiceActivity
-from nobleflow.ledger.node import etcd_leadership, patroni_loop, watchdog
+from nobleflow.ledger.node import etcd_leadership, link_latency, patroni_loop, watchdog
 from nobleflow.ledger.node.config import NodeConfig, parse_members
 from nobleflow.ledger.node.etcd import Entry
 from nobleflow.ledger.node.patroni_state import ClusterState
@@ -19,6 +20,8 @@ from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.stall_detector import FAILOVER_TIMEOUT_SECONDS
 
 MEMBERS = PRIMARY, STANDBY, THIRD_NODE = parse_members([f"127.0.0.{number}:8430" for number in (1, 2, 3)])
+CONNECTION_ROUND_TRIP_COUNT = 4  # TCP handshake, SSLRequest, TLS handshake, startup message
+QUERY_ROUND_TRIP_COUNT = 2  # prepare, execute
 
 
 class VirtualTimeLoop(asyncio.SelectorEventLoop):
@@ -35,6 +38,11 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
     def _advance_clock(self, timeout_seconds):
         self._now += timeout_seconds
         return []
+
+
+def run_in_virtual_time(coroutine):
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        return runner.run(coroutine)
 
 
 @pytest.mark.parametrize(
@@ -74,12 +82,14 @@ def test_last_standby_stays_in_the_sync_key(
 def run_watchdog(tmp_path, monkeypatch):
     """Return a function that runs the watchdog of STANDBY, and returns mocks of its effects."""
 
-    def run_with_latencies(latencies, duration_seconds, *, is_committing=True, is_etcd_leader=False):
+    def run_with_latencies(latencies, duration_seconds, *, is_committing=True, etcd_leader=STANDBY, is_connected=True):
         status, counter = NodeStatus(attempt_id="standby"), itertools.count(1)
 
         async def fetch_statuses(session, members, timeout_seconds=1.0):
             [member] = members
-            await asyncio.sleep(latencies[member])
+            await asyncio.sleep(min(latencies[member], timeout_seconds))
+            if latencies[member] > timeout_seconds:
+                return {}
             status.service = ServiceActivity(refused_request_count=next(counter))
             activity = ServiceActivity(commit_count=next(counter) if is_committing else 0)
             return {member.name: NodeStatus(attempt_id="peer", service=activity, has_primary_contact=True)}
@@ -87,21 +97,40 @@ def run_watchdog(tmp_path, monkeypatch):
         async def execute_query(query):
             await asyncio.sleep(latencies[PRIMARY])
 
+        async def connect_database(timeout, **options):
+            if not is_connected:
+                await asyncio.wait_for(asyncio.sleep(CONNECTION_ROUND_TRIP_COUNT * latencies[PRIMARY]), timeout)
+            return Mock(execute=execute_query)
+
+        def get_etcd_leader_id():
+            call = etcd.transfer_leadership.call_args
+            return call.args[0] if call else etcd_leader.name
+
         sync = Entry(json.dumps({"leader": PRIMARY.name, "sync_standby": STANDBY.name}), 1)
         state = ClusterState(Entry(PRIMARY.name, 1), sync)
         etcd, revoke_lock = AsyncMock(), AsyncMock()
-        etcd.is_leader.side_effect = lambda: is_etcd_leader and not etcd.transfer_leadership.called
+        etcd.fetch_leader_id.side_effect = get_etcd_leader_id
+        etcd.fetch_member_ids.return_value = {member.name: member.name for member in MEMBERS}
+        monkeypatch.setattr(etcd_leadership, "EtcdClient", Mock(return_value=etcd))
         monkeypatch.setattr(watchdog, "EtcdClient", Mock(return_value=etcd))
         monkeypatch.setattr(watchdog, "read_cluster_state", AsyncMock(return_value=state))
         monkeypatch.setattr(watchdog, "revoke_leader_lock", revoke_lock)
         monkeypatch.setattr(watchdog, "fetch_statuses", fetch_statuses)
-        monkeypatch.setattr(etcd_leadership, "fetch_statuses", fetch_statuses)
-        monkeypatch.setattr(watchdog.asyncpg, "connect", AsyncMock(return_value=Mock(execute=execute_query)))
+        monkeypatch.setattr(link_latency, "fetch_statuses", fetch_statuses)
+        monkeypatch.setattr(watchdog.asyncpg, "connect", connect_database)
         config = NodeConfig(member=STANDBY, members=MEMBERS, data_directory=tmp_path, secrets_file=tmp_path / "secrets")
 
-        with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner, pytest.raises(TimeoutError):
-            runner.run(asyncio.wait_for(watchdog.Watchdog(config, Mock(), status, Mock()).run(), duration_seconds))
-        return SimpleNamespace(revoke_lock=revoke_lock, transfer_leadership=etcd.transfer_leadership)
+        async def record_revocation(*arguments, **options):
+            revocation_times.append(asyncio.get_running_loop().time())
+            return True
+
+        revocation_times, revoke_lock.side_effect = [], record_revocation
+        with pytest.raises(TimeoutError):
+            run_in_virtual_time(
+                asyncio.wait_for(watchdog.Watchdog(config, Mock(), status, Mock()).run(), duration_seconds)
+            )
+        targets = [call.args[0] for call in etcd.transfer_leadership.call_args_list]
+        return SimpleNamespace(revoke_lock=revoke_lock, revocation_times=revocation_times, transfer_targets=targets)
 
     return run_with_latencies
 
@@ -117,14 +146,78 @@ def test_slow_primary_is_replaced_only_if_it_commits_nothing(run_watchdog, laten
 
 
 @pytest.mark.parametrize(
-    ("peer_latencies", "is_etcd_leader", "expected_transfer_count"),
-    [((0.6, 0.6), True, 1), ((0.6, 0.001), True, 0), ((0.2, 0.2), True, 0), ((0.6, 0.6), False, 0)],
+    ("primary_latency", "third_node_latency", "is_failover_expected"),
+    [(0.6, 0.6, False), (0.6, math.inf, False), (0.6, 0.2, True), (0.001, 0.6, True), (0.001, math.inf, True)],
 )
-def test_etcd_leader_transfers_its_leadership_only_if_both_peers_are_slow(
-    run_watchdog, peer_latencies, is_etcd_leader, expected_transfer_count
+def test_standby_with_only_slow_links_does_not_replace_a_stalled_primary(
+    run_watchdog, primary_latency, third_node_latency, is_failover_expected
+):
+    latencies = {PRIMARY: primary_latency, THIRD_NODE: third_node_latency}
+
+    effects = run_watchdog(latencies, 2 * FAILOVER_TIMEOUT_SECONDS, is_committing=False)
+
+    assert effects.revoke_lock.called == is_failover_expected
+
+
+@pytest.mark.parametrize(
+    ("peer_latencies", "etcd_leader", "expected_targets"),
+    [
+        pytest.param((0.6, 0.001), PRIMARY, [THIRD_NODE.name], id="leader_is_slow"),
+        pytest.param((1.2, 0.001), PRIMARY, [THIRD_NODE.name], id="leader_is_very_slow"),
+        pytest.param((0.34, 0.34), PRIMARY, [], id="all_links_are_slow"),
+        pytest.param((0.34, 0.34), STANDBY, [], id="all_links_are_slow_on_the_leader"),
+        pytest.param((0.31, 0.29), PRIMARY, [], id="target_is_barely_faster"),
+        pytest.param((0.6, math.inf), PRIMARY, [], id="target_is_down"),
+        pytest.param((0.2, 0.001), PRIMARY, [], id="leader_is_fast_enough"),
+        pytest.param((0.001, 0.6), PRIMARY, [], id="follower_is_slow"),
+        pytest.param((0.001, 0.6), THIRD_NODE, [], id="other_follower_requests_the_transfer"),
+    ],
+)
+def test_etcd_leadership_moves_only_to_a_node_with_a_fast_link(
+    run_watchdog, peer_latencies, etcd_leader, expected_targets
 ):
     latencies = dict(zip((PRIMARY, THIRD_NODE), peer_latencies, strict=True))
 
-    effects = run_watchdog(latencies, 3, is_etcd_leader=is_etcd_leader)
+    effects = run_watchdog(latencies, 10, etcd_leader=etcd_leader)
 
-    assert effects.transfer_leadership.call_count == expected_transfer_count
+    assert effects.transfer_targets == expected_targets
+
+
+@pytest.mark.parametrize("latency_seconds", [0.34, 0.6])
+def test_probe_connects_to_a_primary_with_slow_links(run_watchdog, latency_seconds):
+    effects = run_watchdog({PRIMARY: latency_seconds, THIRD_NODE: math.inf}, 20, is_connected=False)
+
+    # The silence during the first connection attempt counts as a failure.
+    assert max(effects.revocation_times, default=0) < 5
+
+
+def is_new_primary_followed(data_directory, monkeypatch, round_trip_seconds):
+    """Return whether a standby whose WAL is a prefix of the new primary's follows it within 10 loop iterations."""
+
+    async def fetch_history_row(query):
+        await asyncio.sleep(QUERY_ROUND_TRIP_COUNT * round_trip_seconds)
+        return "00000002", "1\t0/2000\tno recovery target specified\n"
+
+    async def connect_database(url):
+        await asyncio.sleep(CONNECTION_ROUND_TRIP_COUNT * round_trip_seconds)
+        return Mock(fetchrow=fetch_history_row)
+
+    server = Mock(data_dir=str(data_directory))
+    server.is_starting.return_value = False
+    rows_by_query = {patroni_loop._END_OF_WAL_QUERY: [(True,)], patroni_loop._POSITION_QUERY: [(0x1000,)]}
+    server.query.side_effect = rows_by_query.get
+    leader = Mock()
+    leader.conn_kwargs.return_value = {"host": PRIMARY.host, "port": PRIMARY.postgres_port, "user": "postgres"}
+    ha = patroni_loop.LedgerHa(Mock(postgresql=server))
+    server.get_replica_timeline = lambda: 1
+    with monkeypatch.context() as patch:
+        patch.setattr(patroni_loop.asyncpg, "connect", connect_database)
+        patch.setattr(patroni_loop.asyncio, "run", run_in_virtual_time)
+        return any(ha._get_node_to_follow(Mock(leader=leader)) is leader for _ in range(10))
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.2, 0.6])
+def test_standby_follows_a_new_primary_with_slow_links(tmp_path, monkeypatch, round_trip_seconds):
+    monkeypatch.setattr(patroni_loop.Ha, "_get_node_to_follow", lambda self, cluster: cluster.leader)
+
+    assert is_new_primary_followed(tmp_path, monkeypatch, round_trip_seconds)

@@ -102,15 +102,18 @@ class EtcdClient:
                 await self._call("cluster/member/remove", {"ID": item["ID"]}, _MEMBERSHIP_TIMEOUT_SECONDS)
         await self._call("cluster/member/add", {"peerURLs": peer_urls}, _MEMBERSHIP_TIMEOUT_SECONDS)
 
-    async def is_leader(self) -> bool:
-        response = await self._call("maintenance/status", {}, _MEMBERSHIP_TIMEOUT_SECONDS)
-        return bool(response.get("leader") == response["header"]["member_id"])
+    async def fetch_leader_id(self) -> str:
+        """Return an empty string if this member knows no leader."""
+        return str((await self._call("maintenance/status", {}, _MEMBERSHIP_TIMEOUT_SECONDS)).get("leader", ""))
 
-    async def transfer_leadership(self, target: Member, *, timeout_seconds: float) -> None:
-        """Only the leader accepts this request. It does nothing while `target` is not a started member."""
-        for item in (await self._call("cluster/member/list", {}, timeout_seconds))["members"]:
-            if item.get("name") == target.name:
-                await self._call("maintenance/transfer-leadership", {"targetID": item["ID"]}, timeout_seconds)
+    async def fetch_member_ids(self) -> dict[str, str]:
+        """Return the id of each started member, by name."""
+        response = await self._call("cluster/member/list", {}, _MEMBERSHIP_TIMEOUT_SECONDS)
+        return {item["name"]: item["ID"] for item in response["members"] if item.get("name")}
+
+    async def transfer_leadership(self, target_id: str, *, timeout_seconds: float) -> None:
+        """Only the leader accepts this request."""
+        await self._call("maintenance/transfer-leadership", {"targetID": target_id}, timeout_seconds)
 
     async def has_cluster_version(self) -> bool:
         """A new cluster reports a placeholder until all members have responded, and Patroni exits on reading it."""

@@ -28,7 +28,9 @@ from nobleflow.ledger.node.recovery import CONFLICT_TAG
 from nobleflow.network.addresses import format_address
 
 _TIMELINE_TAG = "replayed_timeline"
+# Reading the history takes about six round trips, and blocks the loop. So its timeout starts short, and doubles.
 _QUERY_TIMEOUT_SECONDS = 1.0
+_MAX_QUERY_TIMEOUT_SECONDS = 8.0
 # Commits wait for several iterations of the loop on two nodes after a failover, so it runs more often then.
 _FAILOVER_INTERVAL_SECONDS = 0.05
 _FAILOVER_DURATION_SECONDS = 3.0
@@ -88,6 +90,7 @@ class LedgerHa(Ha):  # type: ignore[misc]
         self._replayed_history: History = ()
         self._primary_history: History = ()
         self._accepted_lock_version: str | None = None
+        self._query_timeouts: dict[str, float] = {}
         self._has_diverged = False
         self._has_conflict = False
         self._lock_version: str | None = None
@@ -188,9 +191,12 @@ class LedgerHa(Ha):  # type: ignore[misc]
         is_accepted = leader.version == self._accepted_lock_version
         if is_accepted and history == self._replayed_history == self._primary_history:
             return leader
+        timeout_seconds = self._query_timeouts.get(leader.version, _QUERY_TIMEOUT_SECONDS)
         try:
-            self._primary_history = asyncio.run(self._fetch_history(leader))
+            self._primary_history = asyncio.run(self._fetch_history(leader, timeout_seconds))
         except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError) as error:
+            if isinstance(error, TimeoutError):
+                self._query_timeouts = {leader.version: min(2 * timeout_seconds, _MAX_QUERY_TIMEOUT_SECONDS)}
             logger.info("cannot read the history of leader=%s: %r", leader.name, error)
             return leader if is_accepted else None
         is_accepted = self._compare_with_primary(history, is_running=is_running)
@@ -216,13 +222,13 @@ class LedgerHa(Ha):  # type: ignore[misc]
         self._has_diverged = is_known and is_replaceable
         return False
 
-    async def _fetch_history(self, leader: Any) -> History:
+    async def _fetch_history(self, leader: Any, timeout_seconds: float) -> History:
         options = leader.conn_kwargs(self.state_handler.config.superuser)
         if not options.get("host"):
             raise ConnectionError("the leader has not published its address")
         address = format_address(options["host"], int(options["port"]))
         query = urlencode({name: value for name, value in options.items() if name.startswith("ssl")})
-        async with asyncio.timeout(_QUERY_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout_seconds):
             connection = await asyncpg.connect(f"postgresql://{options['user']}@{address}/postgres?{query}")
             try:
                 name, text = await connection.fetchrow(_HISTORY_QUERY)

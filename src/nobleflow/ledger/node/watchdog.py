@@ -20,6 +20,7 @@ from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.etcd import EtcdClient
 from nobleflow.ledger.node.etcd_leadership import watch_etcd_leadership
+from nobleflow.ledger.node.link_latency import is_link_fast, is_link_slow
 from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER, SUPERUSER
@@ -31,6 +32,8 @@ from nobleflow.network.errors import ConfigError
 FAILURE_TIMEOUT_SECONDS = 1.0
 
 _PROBE_INTERVAL_SECONDS = 0.1
+# A new connection takes about five round trips. Silence counts meanwhile, so this timeout delays no failover.
+_PROBE_CONNECT_TIMEOUT_SECONDS = 4.0
 _SUSPICION_SECONDS = 0.3
 _STATE_INTERVAL_SECONDS = 0.5
 _POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
@@ -90,11 +93,18 @@ class Watchdog:
                 # `_watch_leader` handles a longer silence, so one of the two applies at every latency.
                 detector.record_sample(self._status.service, statuses.get(leader.name))
             self._status.has_stalled_primary = detector.is_stalled
+            if not detector.needs_failover or await self._has_only_slow_links(leader):
+                continue
             with contextlib.suppress(*REQUEST_ERRORS):
-                if detector.needs_failover and await revoke_leader_lock(self._etcd, state, excludes_leader=True):
+                if await revoke_leader_lock(self._etcd, state, excludes_leader=True):
                     detector.record_failover()
                     fields = {"primary": leader.service_address, "reason": "it commits nothing for its clients"}
                     logger.warning("leader lock revoked", extra=fields)
+
+    async def _has_only_slow_links(self, leader: Member) -> bool:
+        """Return whether this node's own links may cause the stall. As the primary it would then get no standby."""
+        [third_node] = [peer for peer in self._config.peers if peer != leader]
+        return not await is_link_fast(self._session, third_node) and await is_link_slow(self._session, leader)
 
     async def _watch_leader(self, leader: Member) -> None:
         """Return when `leader` no longer holds the lock."""
@@ -139,26 +149,26 @@ class Watchdog:
                 pass
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
 
-    async def _connect_database(self, leader: Member, user: str) -> asyncpg.Connection:
+    async def _connect_database(self, leader: Member, user: str, timeout_seconds: float) -> asyncpg.Connection:
         return await asyncpg.connect(
             host=leader.host,
             port=leader.postgres_port,
             user=user,
             database=user,
             ssl=self._context,
-            timeout=FAILURE_TIMEOUT_SECONDS,
+            timeout=timeout_seconds,
             command_timeout=FAILURE_TIMEOUT_SECONDS,
         )
 
     async def _is_schema_migrated(self, leader: Member) -> bool:
-        connection = await self._connect_database(leader, LEDGER_USER)
+        connection = await self._connect_database(leader, LEDGER_USER, FAILURE_TIMEOUT_SECONDS)
         try:
             return not await has_pending_migrations(connection)
         finally:
             connection.terminate()
 
     async def _query_until_failure(self, leader: Member) -> None:
-        connection = await self._connect_database(leader, SUPERUSER)
+        connection = await self._connect_database(leader, SUPERUSER, _PROBE_CONNECT_TIMEOUT_SECONDS)
         try:
             await (self._watch_standbys if leader == self._config.member else self._ping_server)(connection)
         finally:
