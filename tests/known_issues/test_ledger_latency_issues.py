@@ -1,4 +1,4 @@
-"""Open bugs of ledger nodes with slow links. Each test asserts the promised behavior. See journal/bugs."""
+"""Open bugs of ledger nodes that are slow or paused. Each test asserts the promised behavior. See journal/bugs."""
 
 import asyncio
 import contextlib
@@ -6,8 +6,9 @@ import json
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from patroni.dcs import SyncState
 
-from nobleflow.ledger.node import startup_barrier
+from nobleflow.ledger.node import patroni_loop, startup_barrier
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.etcd import _encode
 from nobleflow.ledger.node.patroni_state import _SYNC_KEY
@@ -46,3 +47,19 @@ def test_latency_1_restarted_node_joins_while_the_primary_has_slow_links(tmp_pat
         assert is_startup_barrier_opened(tmp_path, round_trip_seconds=0.001)
 
     assert is_startup_barrier_opened(tmp_path, round_trip_seconds=0.6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="money-4: the sync key names only the successor")
+def test_money_4_another_node_can_take_over_from_a_successor_that_pauses_at_its_promotion(tmp_path, monkeypatch):
+    with check_setup():
+        monkeypatch.setattr(patroni_loop, "record_promotion", Mock())
+        daemon = Mock(postgresql=Mock(data_dir=str(tmp_path)))
+        daemon.postgresql.name = STANDBY.name
+        ha = patroni_loop.LedgerHa(daemon)
+        ha.is_synchronous_mode = lambda: True
+        ha.cluster = Mock(sync=SyncState("7", PRIMARY.name, f"{STANDBY.name},{THIRD_NODE.name}", 0))
+        assert ha.process_sync_replication_prepromote()
+        leader_name, standby_names, *_ = daemon.dcs.write_sync_state.call_args.args
+        assert leader_name == STANDBY.name
+
+    assert standby_names

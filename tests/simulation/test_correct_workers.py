@@ -228,6 +228,20 @@ def test_router_that_commits_a_stream_accepts_its_worker_although_no_segment_can
     assert settle_stream(cluster, client) == {worker.worker_id: 300}
 
 
+def test_handoff_finds_an_idle_worker_although_no_segment_can_open():
+    cluster = SimulatedCluster().start()
+    lost_worker = cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=10)
+    client = start_stream(cluster, 300)
+    idle_worker = cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1)
+    for router in cluster.routers:
+        router.disks[0].free_bytes = cluster.config.journal_min_free_bytes // 2
+    cluster.advance_time(9)
+    lost_worker.drop()
+
+    assert list(settle_stream(cluster, client)) == [idle_worker.worker_id]
+
+
 def test_job_without_a_quorum_does_not_keep_its_worker_moving():
     cluster = SimulatedCluster(router_count=5).start()
     worker = cluster.add_worker(router=cluster.routers[0])
