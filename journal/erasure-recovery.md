@@ -40,7 +40,11 @@ segment's first members. So while two of those are silent and not retired, a del
 
 A holder that `nobleflow drain` has retired never answers. The catalog lists those, and holders report them in their
 answers, so a new disk learns them. If only their answers are missing, the
-holder still asks the ledger, but serves without it during an outage.
+holder still asks the ledger, but serves without it during an outage. That excludes two retired holders that may have
+confirmed a deletion before their retirement, until the copy has fetched the ledger's list.
+
+A retired holder may still run beyond a partition, where it and a second holder miss only one router. So while any
+holder is silent, a read asks a ledger that is not in an outage, and waits for up to 0.5 s.
 
 | Option | Verdict |
 |---|---|
@@ -49,7 +53,10 @@ holder still asks the ledger, but serves without it during an outage.
 | Send deletions to all routers, like revocations | Clients could grow every router's memory without a bound. |
 
 ## What remains
-- During an outage of the ledger, a deletion is missed if each holder that stored it was retired or has an old disk.
-- Reads need the ledger while holders on two routers are silent, and after a restart during its outage if one is.
+- During an outage of the ledger, a deletion is missed if one holder that stored it has an old disk, and the other has one
+  too or was retired ([proof](bugs/members-3-retired-holder-keeps-copies-stale.md)).
+- Two holders without the ledger miss a deletion beyond a partition, if one of them counts as retired there
+  ([proof](bugs/fences-1-deletion-fails-after-a-drain.md)).
+- Reads need the ledger while holders on two routers are silent, and after a restart during its outage if one is, or if two are retired.
 - A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

@@ -17,9 +17,28 @@ unless all silent holders were retired.
 **Cost.** The rule trusts `drain`. If an operator removes a router that still runs beyond a partition, it and a second
 holder there may serve a deleted response, as two such routers already could.
 
-**What remains.** That breaks the promise that a confirmed deletion is unreadable. An independent reviewer of the tests
+**Second report.** That breaks the promise that a confirmed deletion is unreadable. An independent reviewer of the tests
 (a model) showed it in the simulator, with a router that joined during the partition, so that the two holders miss only
-one router and do not ask the ledger. No further fix was tried.
+one router and did not ask the ledger. It repeated on real processes.
+
+**Second fix.** While any holder is silent, each read of an ended stream asks the ledger, unless that is in an outage. If
+no other rule requires the answer, the read waits for it for 0.5 s at most.
+
+**Second test.** `test_holder_that_misses_one_router_serves_no_stream_that_the_ledger_lists_as_deleted`, and
+`test_one_silent_holder_does_not_make_reads_wait_for_a_slow_ledger` for the timeout.
+
+**Second cost.** After the loss or drain of one holder, each such read costs a ledger lookup on each holder that is asked,
+until the holder returns or the segment expires. Not measured under load.
+
+**What remains.** The two holders still serve the response if they have lost the ledger too, or it takes over 0.5 s.
+No rule prevents that and keeps reads and deletions available. A, B and C hold a response, and D joins later.
+
+1. B and C are dead, and drained. A and D must confirm a deletion, or it could never be confirmed.
+2. A is dead, and the ledger is down. B and C must serve, because one lost router and an outage must not stop a resume.
+3. A partition separates B and C from A, D and the ledger, and the operator drains both.
+
+A and D receive the same messages in runs 1 and 3, so they confirm. B and C receive the same in runs 2 and 3, so they serve.
+With only B drained, run 1 is the original bug. The ledger's timeout is a choice: without it, run 2 fails with a slow ledger.
 
 Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream`.
+`test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream_without_the_ledger`.

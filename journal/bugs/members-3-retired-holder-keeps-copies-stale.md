@@ -25,9 +25,24 @@ A holder that was down from the `drain` until that restart never learns of the r
 One more field in the catalog. During an outage of the ledger, a deletion is missed if each holder that stored it was
 retired or has an old disk.
 
-## What remains
+## Second report and fix
 The response is then served although its deletion was confirmed. An independent reviewer of the tests (a model) showed
-that in the simulator, with two retired holders. No further fix was tried.
+that in the simulator, with two retired holders. On real processes it also happened if the outage began long after the
+drains, because a copy with two silent holders never fetched the ledger's list.
+
+If the answers of retired holders on two routers are missing, the copy now fetches that list, and is not served without
+the ledger until it has. A holder that was retired before its answer became necessary does not count.
+
+Tests: `test_deletion_on_two_retired_holders_is_not_served_during_an_outage_of_the_ledger`, and
+`test_two_retired_holders_do_not_make_reads_depend_on_the_ledger` for availability.
+
+Cost: the fetch is not recorded on disk. If two holders of a segment were drained, and all the others restart or are
+replaced during an outage, its ended streams get 503 until the ledger returns.
+
+## What remains
+One of the two holders that stored the deletion has an old disk, the other has one too or is retired, and the ledger has
+been down since the running holders started. They then have the same disks and messages as in a run without the deletion:
+a restart of all routers during an outage, with at most one drained. There they must serve, so no rule is both safe and available.
 
 Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_members_3_deletion_outlives_the_retirement_of_both_holders_without_the_ledger`.
+`test_members_3_deletion_outlives_a_retirement_and_an_old_disk_without_the_ledger`.

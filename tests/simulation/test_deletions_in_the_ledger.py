@@ -343,3 +343,99 @@ def test_deletion_is_not_confirmed_with_the_report_of_a_holder_that_has_since_lo
 
     is_confirmed = query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
     assert not (is_confirmed and query_stream(cluster, absent, deleted) is None)
+
+
+def partition_with_drained_holder(cluster):
+    """Return a router that confirms deletions, and a holder beyond the partition that misses only that router."""
+    deleting, *isolated_routers = cluster.routers
+    cluster.add_router()
+    connected_routers = [deleting, cluster.routers[-1]]
+    for router in isolated_routers:
+        cluster.isolate_router(router, connected_routers)
+    cluster.advance_time(20)
+    for router in connected_routers:
+        router.processes[0]._membership.retire_router(isolated_routers[0].router_id)
+    cluster.advance_time(10)
+    return deleting, isolated_routers[1]
+
+
+def partition_with_outdated_retirement(cluster):
+    """Like `partition_with_drained_holder`, but the confirming router has missed the return of a drained holder."""
+    deleting, returned, other = cluster.routers
+    retire_router(cluster, returned)
+    deleting.kill()
+    cluster.routers.append(cluster.lost_routers.pop())
+    returned.start()
+    cluster.advance_time(10)
+    for router in returned, other:
+        cluster.isolate_router(router, [deleting])
+    for _ in range(2):
+        cluster.add_router()
+        cluster.isolate_router(cluster.routers[-1], [returned, other])
+    deleting.start()
+    cluster.advance_time(20)
+    return deleting, other
+
+
+@pytest.mark.parametrize("create_partition", [partition_with_drained_holder, partition_with_outdated_retirement])
+def test_holder_that_misses_one_router_serves_no_stream_that_the_ledger_lists_as_deleted(create_partition):
+    cluster, deleted, kept = store_two_streams()
+    deleting, isolated = create_partition(cluster)
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
+
+    assert query_stream(cluster, isolated, deleted) == "not_found"
+    assert query_stream(cluster, isolated, kept) is None
+
+
+def test_one_silent_holder_does_not_make_reads_wait_for_a_slow_ledger(monkeypatch):
+    cluster, _, kept = store_two_streams()
+    cluster.lose_router(cluster.routers[2])
+    cluster.advance_time(10)
+    monkeypatch.setattr(LedgerLink, "submit_deletion", lambda link, operation, callback: None)
+
+    reader = Client(cluster, kept.request, kept.receipt)
+    reader.connect(cluster.routers[0])
+    assert query_stream(cluster, cluster.routers[0], kept) is None
+    cluster.run_until(lambda: reader.is_finished, 0.7)
+    assert reader.token_ids == kept.token_ids
+
+
+@pytest.mark.parametrize("is_ledger_available", [True, False], ids=["outage after the drains", "outage before them"])
+def test_deletion_on_two_retired_holders_is_not_served_during_an_outage_of_the_ledger(is_ledger_available):
+    cluster, deleted, kept = store_two_streams()
+    absent, *retired_routers = cluster.routers
+    absent.kill()
+    assert query_stream(cluster, retired_routers[0], deleted, deletes=True) == "not_found"
+    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
+    for router in retired_routers:
+        router.kill()
+    absent.start()
+    for router in retired_routers:
+        retire_router(cluster, router)
+    for _ in range(2):
+        cluster.add_router()
+    cluster.advance_time(15)
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    for router in cluster.routers:
+        assert query_stream(cluster, router, deleted) == ("not_found" if is_ledger_available else "unavailable")
+        assert query_stream(cluster, router, kept) == (None if is_ledger_available else "unavailable")
+
+
+@pytest.mark.parametrize("fault", ["drains during the outage", "restart of all before it"])
+def test_two_retired_holders_do_not_make_reads_depend_on_the_ledger(fault):
+    cluster, _, kept = store_two_streams(5)
+    if fault == "drains during the outage":
+        cluster.ledger.outage_started_at = cluster.events.now
+    for router in list_holder_routers(cluster, kept)[1:]:
+        retire_router(cluster, router)
+    if fault == "restart of all before it":
+        for router in cluster.routers:
+            router.kill()
+        for router in cluster.routers:
+            router.start()
+        cluster.advance_time(5)
+        cluster.ledger.outage_started_at = cluster.events.now
+
+    for router in cluster.routers:
+        assert query_stream(cluster, router, kept) is None

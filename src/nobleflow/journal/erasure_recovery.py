@@ -12,6 +12,10 @@ One silent holder can give a copy to any other silent router, and confirm a dele
 ledger while a holder and another router are silent.
 They may not know that router, but every holder knows the segment's first members. So while two of those are silent, a
 deletion is not confirmed without all holders.
+
+Retired holders are exempt from that, although they may still run. So while any holder is silent, reads ask a ledger
+that answers. Without the ledger, a copy is served despite retired holders, unless two of them may have confirmed a
+deletion before their retirement.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -66,6 +70,8 @@ class ErasureRecovery:
         """For each segment whose deletions this process may have missed, the holders that have not answered since."""
         self._stale_ids = {key: set(context.list_other_holders(key)) for key in self._awaited_ids}
         """The same, but former members count, and the answer of a stale holder does not stand for the others."""
+        self._exempt_ids: dict[SegmentId, set[ProcessId]] = {}
+        """Those of `_stale_ids` that are retired, and whose deletions from before the retirement this copy has."""
         self._pending_fetches: dict[SegmentId, bool] = {}
         """For each segment whose deletions the ledger is listing, whether that list will end the staleness."""
         self._fetch_time = inf
@@ -79,6 +85,7 @@ class ErasureRecovery:
         new_ids = sorted(self._unverified_ids.keys() - self._awaited_ids.keys()) if self._unverified_ids else []
         self._awaited_ids.update({key: set(self._list_peers(key)) for key in new_ids})
         self._stale_ids.update({key: set(self._context.list_other_holders(key)) for key in new_ids})
+        self._exempt_ids.update({key: set() for key in new_ids})
         if self._context.clock.now >= self._query_time:
             self._query_time = self._context.clock.now + QUERY_INTERVAL_SECONDS
             self._update_alive_peers(set(self._list_alive_peers()))
@@ -87,6 +94,7 @@ class ErasureRecovery:
             for segment_id in self._unverified_ids.keys() - self._awaited_ids.keys():
                 self.accept_copy(segment_id)
             self._stale_ids = {key: value for key, value in self._stale_ids.items() if self._has_copy(key)}
+            self._exempt_ids = {key: value for key, value in self._exempt_ids.items() if key in self._stale_ids}
             stale_ids = (key for key, peer_ids in self._stale_ids.items() if not peer_ids.isdisjoint(self._alive_ids))
             self._send_queries(dict.fromkeys((*self._awaited_ids, *stale_ids)))
             if self._context.clock.now >= self._fetch_time:
@@ -99,6 +107,8 @@ class ErasureRecovery:
         retired_ids = self._store.catalog.retired_ids
         if any(includes_retired or key not in retired_ids for key in self._stale_ids.get(segment_id, ())):
             return True
+        if self._may_lack_retired_deletions(segment_id):
+            return True
         holder_ids = [
             key for key in self._list_silent_holders(segment_id) if includes_retired or key not in retired_ids
         ]
@@ -106,6 +116,9 @@ class ErasureRecovery:
             return False
         dead_ids = (key for key in self._list_dead_peers() if includes_retired or not self._is_peer_retired(key))
         return count_routers((*holder_ids, *dead_ids)) > 1
+
+    def has_silent_holder(self, segment_id: SegmentId) -> bool:
+        return bool(self._list_silent_holders(segment_id))
 
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
         silent_ids = self._list_silent_holders(segment_id).difference(self._store.catalog.retired_ids)
@@ -163,20 +176,33 @@ class ErasureRecovery:
         for segment_id, peer_ids in self._stale_ids.items():
             if len(self._pending_fetches) >= MAX_PENDING_FETCHES:
                 return
-            is_due = segment_id not in self._pending_fetches and peer_ids.isdisjoint(self._alive_ids)
-            if is_due and count_routers(self._list_silent_holders(segment_id)) <= 1:
-                self._pending_fetches[segment_id] = True
+            if segment_id in self._pending_fetches or not peer_ids.isdisjoint(self._alive_ids):
+                continue
+            ends_staleness = count_routers(self._list_silent_holders(segment_id)) <= 1
+            if ends_staleness or self._may_lack_retired_deletions(segment_id):
+                self._pending_fetches[segment_id] = ends_staleness
+                retired_ids = peer_ids.intersection(self._store.catalog.retired_ids)
                 self._context.observer.fetch_deletions(
-                    segment_id, partial(self._receive_deletions, segment_id, peer_ids)
+                    segment_id, partial(self._receive_deletions, segment_id, peer_ids, retired_ids)
                 )
 
-    def _receive_deletions(self, segment_id: SegmentId, peer_ids: set[ProcessId], item_indexes: list[int]) -> None:
+    def _receive_deletions(
+        self, segment_id: SegmentId, peer_ids: set[ProcessId], retired_ids: set[ProcessId], item_indexes: list[int]
+    ) -> None:
         """`peer_ids` is the value of `_stale_ids` at the request. A copy that was created since then has another."""
         self._detect_stall()
         if self._has_copy(segment_id):
             self._store.add_erasures(segment_id, Erasures(deleted=build_bitmap(item_indexes)))
-        if self._pending_fetches.pop(segment_id) and self._stale_ids.get(segment_id) is peer_ids:
-            del self._stale_ids[segment_id]
+        ends_staleness = self._pending_fetches.pop(segment_id)
+        if self._stale_ids.get(segment_id) is peer_ids:
+            self._exempt_ids.setdefault(segment_id, set()).update(retired_ids)
+            if ends_staleness:
+                del self._stale_ids[segment_id]
+
+    def _may_lack_retired_deletions(self, segment_id: SegmentId) -> bool:
+        """Return whether retired holders on two routers may be the only ones that have stored a deletion."""
+        retired_ids = self._stale_ids.get(segment_id, set()).intersection(self._store.catalog.retired_ids)
+        return count_routers(retired_ids.difference(self._exempt_ids.get(segment_id, ()))) > 1
 
     def _check_loss(self, sender: ProcessId, segment_id: SegmentId, sender_trust: CopyTrust) -> None:
         is_awaited = sender in self._awaited_ids.get(segment_id, ())
@@ -197,6 +223,8 @@ class ErasureRecovery:
         retired_ids = sorted(key for key in silent_ids if key in known_retired_ids or self._is_peer_retired(key))
         if retired_ids != catalog.retired_ids:
             catalog.retired_ids = retired_ids
+            for exempt_ids in self._exempt_ids.values():
+                exempt_ids.intersection_update(retired_ids)
             self._store.writer.write_catalog()
         if silent_ids:
             for segment_id in segment_ids:
@@ -208,7 +236,9 @@ class ErasureRecovery:
         if count_routers(silent_ids) > 1:
             retired_ids = silent_ids.intersection(self._store.catalog.retired_ids)
             missing_ids = silent_ids if count_routers(silent_ids - retired_ids) > 1 else retired_ids
-            self._stale_ids.setdefault(segment_id, set()).update(missing_ids)
+            stale_ids = self._stale_ids.setdefault(segment_id, set())
+            self._exempt_ids.setdefault(segment_id, set()).update(retired_ids - stale_ids)
+            stale_ids.update(missing_ids)
             if segment_id in self._pending_fetches:
                 self._pending_fetches[segment_id] = False
 

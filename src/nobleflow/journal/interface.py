@@ -128,8 +128,12 @@ class JournalPort(Protocol):
     def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         """Return whether a holder that may have confirmed a deletion without this process has not answered since.
 
-        Holders that an operator has removed count only with `includes_retired`.
+        Holders that an operator has removed count only with `includes_retired`, or if two of them may be the only
+        ones that stored a deletion before their removal.
         """
+
+    def has_silent_holder(self, segment_id: SegmentId) -> bool:
+        """Return whether a present or former member is not alive. It may confirm deletions beyond a partition."""
 
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
         """Return False while a silent holder may serve the segment without asking the ledger for its deletions."""
