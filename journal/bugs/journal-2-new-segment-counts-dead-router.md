@@ -31,7 +31,12 @@ Not measured.
 After both remaining routers restart together, `repairing_segment_count` is 0 until a segment opens, so the runbook
 calls a crash safe. For 30 s a new segment still counts on the dead router, and a crash just after its opening strands
 its streams. An independent reviewer of the tests (a model) showed that in the simulator. With a wait of 35 s the stream
-continues. No further fix was tried.
+continues.
+
+A second fix was tried and not kept: a segment also began with two voters if no running process had a heartbeat of the
+third. That passed the test below. But after any restart of the whole cluster in which one router starts last, the first
+segments then lack it for 3 to 4 s after its start. In the simulator, the loss of another router in that time stopped their
+streams, which continue today. Counting the wait in `repairing_segment_count` needs a report from each process, and was not built.
 
 Expected to fail, in `tests/known_issues/test_partition_issues.py`:
 `test_journal_2_crash_is_safe_once_two_restarted_routers_repair_no_segment`.
