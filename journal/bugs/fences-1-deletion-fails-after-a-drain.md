@@ -28,7 +28,9 @@ no other rule requires the answer, the read waits for it for 0.5 s at most.
 `test_one_silent_holder_does_not_make_reads_wait_for_a_slow_ledger` for the timeout.
 
 **Second cost.** After the loss or drain of one holder, each such read costs a ledger lookup on each holder that is asked,
-until the holder returns or the segment expires. Not measured under load.
+until the holder returns or the segment expires. After a crash of one of three routers, 200 concurrent reads of 200 tokens
+all succeeded, in one run on four cores. They took 0.35 s instead of 0.27 s, 1.2 s instead of 0.2 s if the ledger had just
+been paused, and 1.6 s instead of 0.3 s if it stalled for 0.38 s again and again.
 
 **What remains.** The two holders still serve the response if they have lost the ledger too, or it takes over 0.5 s.
 No rule prevents that and keeps reads and deletions available. A, B and C hold a response, and D joins later.
