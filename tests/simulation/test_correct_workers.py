@@ -242,6 +242,23 @@ def test_handoff_finds_an_idle_worker_although_no_segment_can_open():
     assert list(settle_stream(cluster, client)) == [idle_worker.worker_id]
 
 
+def test_rebalancing_does_not_send_a_job_back_behind_a_cut_link():
+    cluster = SimulatedCluster(router_count=4).start()
+    leader = cluster.routers[0]
+    for router in cluster.routers * 2:
+        cluster.add_worker(router=router, slot_count=1, decode_tokens_per_second=10)
+    cluster.advance_time(3)
+    clients = [cluster.open_stream(router=leader, answer_length=600, max_tokens=600) for _ in cluster.workers]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    member_ids = leader.processes[0].core.stream_service.find_members(clients[0].receipt)
+    [non_member] = (router for router in cluster.routers if router.processes[0].info.process_id not in member_ids)
+    cluster.isolate_router(non_member, [leader])
+
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=120)
+
+    assert [client.end for client in clients] == [("length", 600)] * len(clients)
+
+
 def test_job_without_a_quorum_does_not_keep_its_worker_moving():
     cluster = SimulatedCluster(router_count=5).start()
     worker = cluster.add_worker(router=cluster.routers[0])

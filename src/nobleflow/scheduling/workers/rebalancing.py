@@ -26,10 +26,13 @@ def rebalance_workers(
         if arrival_count >= _TOLERANCE_SHARE * len(sessions):
             continue  # The fleet is still connecting, so the shares mean nothing yet.
         moved_share, deficits = _compare_routers(info, len(sessions), membership.list_serving_peers(model), model)
+        moved_count = int(len(sessions) * moved_share + random.random())
+        # A worker that brought a job may have left its last router because that one cannot reach the job's leader.
+        sessions = [item for item in sessions if not any(job.is_restored for job in item.worker.jobs.values())]
         sessions.sort(
             key=lambda session: (-session.worker.connected_at // _ARRIVAL_CLASS_SECONDS, len(session.worker.jobs))
         )
-        for session in sessions[: int(len(sessions) * moved_share + random.random())]:
+        for session in sessions[:moved_count]:
             [url] = random.choices(list(deficits), list(deficits.values()))
             registry.move_worker(session, url, now)
 
