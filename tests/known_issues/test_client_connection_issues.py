@@ -1,4 +1,4 @@
-"""Open bugs of non-streaming calls on silent connections. Each test asserts the promised behavior. See journal/bugs."""
+"""Open bugs of calls during an outage. Each test asserts the promised behavior. See journal/bugs."""
 
 import asyncio
 import struct
@@ -10,7 +10,7 @@ from nobleflow.api.http.liveness import compute_recheck_delay
 from nobleflow.client import openai as transport
 from tests.known_issues.setup_checks import check_setup
 from tests.support import wait_until
-from tests.unit.client.test_close_reports import NO_RESPONSE, REQUEST, encode_response, serve_responses
+from tests.unit.client.test_close_reports import NO_RESPONSE, OPEN_STREAM, REQUEST, encode_response, serve_responses
 from tests.unit.client.test_openai_transport import create_sdk
 
 
@@ -38,3 +38,17 @@ async def test_sdks_2_non_streaming_call_ends_at_its_retry_timeout(monkeypatch):
         await asyncio.gather(call, return_exceptions=True)
 
     assert done_calls
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sdks-3: the close discards its reports after 1 s")
+async def test_sdks_3_report_outlives_the_close_of_its_client():
+    async with serve_responses([OPEN_STREAM], [encode_response(503)]) as router:
+        with check_setup():
+            async with create_sdk([router.url]) as sdk:
+                stream = await sdk.chat.completions.create(**REQUEST, stream=True)
+            assert stream.response.is_success
+        await asyncio.sleep(0.5)
+        report_count = len(router.reports)
+        await asyncio.sleep(3)
+
+    assert len(router.reports) > report_count

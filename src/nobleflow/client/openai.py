@@ -183,12 +183,10 @@ async def _finish_reports(reports: list["_CloseReport"]) -> None:
     try:
         if reports:
             timeout_seconds = max(_CLOSE_TIMEOUT_SECONDS, len(reports) * _SECONDS_PER_REPORT)
-            tasks = {report.task for report in reports}
-            if (
-                len(_reporting_tasks | tasks) > _MAX_HEDGED_REPORTS
-            ):  # A silent router then holds each until it times out.
+            _, pending_tasks = await asyncio.wait([report.task for report in reports], timeout=timeout_seconds)
+            if pending_tasks and len(_reporting_tasks) > _MAX_HEDGED_REPORTS:  # A silent router holds each meanwhile.
                 timeout_seconds += max(report.idle_timeout_seconds for report in reports)
-            await asyncio.wait(tasks, timeout=timeout_seconds)
+                await asyncio.wait(pending_tasks, timeout=timeout_seconds)
     finally:
         for report in reports:
             report.discard()

@@ -111,8 +111,6 @@ class AsyncStream:
     async def aclose(self) -> None:
         """Disconnect for good. A read that is in progress raises."""
         self._is_closed = True
-        if self._close_reports:
-            self._close_reports.start_report(self._idempotency_key)
         if self._read_scope is None:
             await self._close_connections()
         elif not self._read_scope.expired():
@@ -163,8 +161,13 @@ class AsyncStream:
     async def _close_connections(self) -> None:
         closure = self._reader.start_closing()
         self._polled_read.stop()
-        await self._polled_read.wait_until_stopped()
-        await closure
+        try:
+            await self._polled_read.wait_until_stopped()
+            await closure
+        finally:
+            # An earlier report could overtake the request, which would then be accepted on its open connection.
+            if self._is_closed and self._close_reports:
+                self._close_reports.start_report(self._idempotency_key)
 
     def _disconnect_if_idle(self) -> None:
         if self._read_scope is None and not self._polled_read.is_lingering:

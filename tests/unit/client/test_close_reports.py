@@ -8,7 +8,10 @@ from types import SimpleNamespace
 import openai
 import pytest
 
+from nobleflow.client import AsyncClient, NobleflowError
 from nobleflow.client import openai as transport
+from nobleflow.client.attempts import EventAttempt
+from nobleflow.client.close_reports import CloseReports
 from tests.javascript import run_script
 from tests.support import wait_until
 from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
@@ -195,11 +198,43 @@ async def test_stream_that_is_garbage_collected_just_before_the_close_is_reporte
     assert router.reports == [(CANCEL_PATH, get_first_key(router))]
 
 
+async def test_native_stream_disconnects_before_it_reports_its_close(monkeypatch):
+    async def close_attempt(attempt):
+        await close_connection(attempt)
+        events.append("disconnection")
+
+    async def send_report(*_):
+        events.append("report")
+
+    events, close_connection = [], EventAttempt.aclose
+    monkeypatch.setattr(EventAttempt, "aclose", close_attempt)
+    monkeypatch.setattr(CloseReports, "_send_report", send_report)
+    async with serve_responses([NO_RESPONSE]) as router, AsyncClient(router.url, API_KEY) as client:
+        stream = client.create_stream(**REQUEST, max_tokens=10)
+        read = asyncio.create_task(stream.read_text())
+        await wait_until(lambda: router.calls)
+        await stream.aclose()
+        with pytest.raises(NobleflowError, match="closed before its end"):
+            await read
+        await wait_until(lambda: "report" in events)
+
+    assert events == ["disconnection", "report"]
+
+
 async def test_close_reports_many_calls_beside_a_silent_router(monkeypatch):
     monkeypatch.setattr(transport, "_MAX_HEDGED_REPORTS", 2)
     async with serve_responses([OPEN_STREAM], [NO_RESPONSE]) as silent_router, serve_responses([OPEN_STREAM]) as router:
         async with create_sdk([silent_router.url, router.url], idle_timeout_seconds=1.5) as sdk:
             streams = [await sdk.chat.completions.create(**REQUEST, stream=True) for _ in range(3)]
+        assert len({key for _, key in router.reports}) == len(streams)
+
+
+async def test_clients_that_close_together_report_beside_a_silent_router(monkeypatch):
+    monkeypatch.setattr(transport, "_MAX_HEDGED_REPORTS", 2)
+    async with serve_responses([OPEN_STREAM], [NO_RESPONSE]) as silent_router, serve_responses([OPEN_STREAM]) as router:
+        sdks = [create_sdk([silent_router.url, router.url], idle_timeout_seconds=1.5) for _ in range(2)]
+        streams = [await sdk.chat.completions.create(**REQUEST, stream=True) for sdk in sdks * 2]
+        await asyncio.gather(*(sdk.close() for sdk in sdks))
         assert len({key for _, key in router.reports}) == len(streams)
 
 
