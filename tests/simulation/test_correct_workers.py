@@ -242,6 +242,19 @@ def test_handoff_finds_an_idle_worker_although_no_segment_can_open():
     assert list(settle_stream(cluster, client)) == [idle_worker.worker_id]
 
 
+def test_every_process_accepts_workers_for_a_running_stream_although_no_segment_can_open():
+    cluster = SimulatedCluster(process_count=4).start()
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=10)
+    start_stream(cluster, 300)
+    for router in cluster.routers:
+        for disk in router.disks:
+            disk.free_bytes = cluster.config.journal_min_free_bytes // 2
+    cluster.advance_time(9)
+
+    cores = [process.core for process in cluster.list_processes()]
+    assert all("quorum" in core.list_failed_checks() and core.get_load().is_serving for core in cores)
+
+
 def test_rebalancing_does_not_send_a_job_back_behind_a_cut_link():
     cluster = SimulatedCluster(router_count=4).start()
     leader = cluster.routers[0]

@@ -392,8 +392,14 @@ class RouterCore:
 
     def _can_advance_streams(self) -> bool:
         """Open segments need workers even if no peer takes new ones, because each drains or is low on disk space."""
-        return self._allocator.has_quorum or any(
-            self.journal.get_leader(segment_id) is not None for segment_id in self.journal.list_open_segments()
+        journal = self.journal
+        return (
+            self._allocator.has_quorum
+            or any(journal.get_leader(segment_id) is not None for segment_id in journal.list_open_segments())
+            or any(
+                peer.is_alive and peer.load.stream_count and not journal.is_peer_failing(peer.info.process_id)
+                for peer in self._membership.list_peers()
+            )
         )
 
     # Callbacks of the parts.
