@@ -14,4 +14,4 @@ accepted the request, and wrote the receipt to the open connection.
 
 **Test.** `test_native_stream_disconnects_before_it_reports_its_close`.
 
-**Cost.** If the reading task is cancelled at the same moment, the report waits until the stream is dropped or its client is closed.
+**Cost.** The first version caused [reads-1](reads-1-interrupted-read-loses-report.md).

@@ -51,6 +51,8 @@ _close_reports: set["_CloseReport"] = set()
 """The unfinished reports of all transports and event loops."""
 _reporting_tasks: set[object] = set()
 """The tasks of those that are being sent."""
+_unhedged_tasks: set[object] = set()
+"""Those of `_reporting_tasks` whose hedge `_MAX_HEDGED_REPORTS` has delayed."""
 
 
 class TransportOptions(TypedDict, total=False):
@@ -184,7 +186,7 @@ async def _finish_reports(reports: list["_CloseReport"]) -> None:
         if reports:
             timeout_seconds = max(_CLOSE_TIMEOUT_SECONDS, len(reports) * _SECONDS_PER_REPORT)
             _, pending_tasks = await asyncio.wait([report.task for report in reports], timeout=timeout_seconds)
-            if pending_tasks and len(_reporting_tasks) > _MAX_HEDGED_REPORTS:  # A silent router holds each meanwhile.
+            if any(task in _unhedged_tasks for task in pending_tasks):  # A silent router holds it until its timeout.
                 timeout_seconds += max(report.idle_timeout_seconds for report in reports)
                 await asyncio.wait(pending_tasks, timeout=timeout_seconds)
     finally:
@@ -234,6 +236,8 @@ async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2
         while unsent_requests or tasks:
             if unsent_requests and (not tasks or len(_reporting_tasks) <= _MAX_HEDGED_REPORTS):
                 tasks.add(asyncio.create_task(_send_report(client, unsent_requests.popleft())))
+            elif unsent_requests:
+                _unhedged_tasks.add(current_task)
             timeout_seconds = _REPORT_HEDGE_SECONDS if unsent_requests else None
             done_tasks, tasks = await asyncio.wait(tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
             if any(task.result() for task in done_tasks):
@@ -241,6 +245,7 @@ async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2
         return False
     finally:
         _reporting_tasks.discard(current_task)
+        _unhedged_tasks.discard(current_task)
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

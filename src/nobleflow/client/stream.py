@@ -142,6 +142,8 @@ class AsyncStream:
                         await self._polled_read.read(self._read_tokens)
         finally:
             self._read_scope = None
+            if self._is_closed:  # `aclose` has left that to this read, even if it is cancelled.
+                await self._close_connections()
         await self._close_connections()
         if self._is_closed and self.done is None:
             raise NobleflowError(f"the stream was closed before its end, at next_offset={self.next_offset}")

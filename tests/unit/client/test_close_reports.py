@@ -198,6 +198,19 @@ async def test_stream_that_is_garbage_collected_just_before_the_close_is_reporte
     assert router.reports == [(CANCEL_PATH, get_first_key(router))]
 
 
+async def test_native_stream_reports_its_close_although_its_read_was_just_cancelled():
+    async with serve_responses([NO_RESPONSE]) as router, AsyncClient(router.url, API_KEY) as client:
+        stream = client.create_stream(**REQUEST, max_tokens=10)
+        read = asyncio.create_task(stream.read_text())
+        await wait_until(lambda: router.calls)
+        read.cancel()
+        await stream.aclose()
+        with pytest.raises(asyncio.CancelledError):
+            await read
+
+        assert await wait_until(lambda: router.reports) == [(CLOSE_PATH, get_first_key(router))]
+
+
 async def test_native_stream_disconnects_before_it_reports_its_close(monkeypatch):
     async def close_attempt(attempt):
         await close_connection(attempt)
@@ -236,6 +249,29 @@ async def test_clients_that_close_together_report_beside_a_silent_router(monkeyp
         streams = [await sdk.chat.completions.create(**REQUEST, stream=True) for sdk in sdks * 2]
         await asyncio.gather(*(sdk.close() for sdk in sdks))
         assert len({key for _, key in router.reports}) == len(streams)
+
+
+async def test_close_waits_for_a_hedge_that_reports_of_another_client_have_delayed(monkeypatch):
+    send_report, other_tasks = transport._send_report, set(range(40))
+
+    async def send_slow_report(client, request):
+        if request.url.port == int(router.url.rpartition(":")[2]):
+            await asyncio.sleep(1.2)
+        return await send_report(client, request)
+
+    async def finish_other_reports():
+        await wait_until(lambda: silent_router.reports)
+        await asyncio.sleep(0.4)
+        transport._reporting_tasks.difference_update(other_tasks)
+
+    monkeypatch.setattr(transport, "_send_report", send_slow_report)
+    monkeypatch.setattr(transport, "_reporting_tasks", set(other_tasks))
+    async with serve_responses([OPEN_STREAM], [NO_RESPONSE]) as silent_router, serve_responses([OPEN_STREAM]) as router:
+        sdk = create_sdk([silent_router.url, router.url], hedge_after_seconds=30, idle_timeout_seconds=30)
+        stream = await sdk.chat.completions.create(**REQUEST, stream=True)
+        await asyncio.gather(sdk.close(), finish_other_reports())
+
+    assert stream.response.is_success and len(router.reports) == 1
 
 
 async def test_close_waits_for_many_slow_reports_and_does_not_multiply_them(monkeypatch):
