@@ -43,9 +43,6 @@ answers, so a new disk learns them. If only their answers are missing, the
 holder still asks the ledger, but serves without it during an outage. That excludes two retired holders that may have
 confirmed a deletion before their retirement, until the copy has fetched the ledger's list.
 
-A retired holder may still run beyond a partition, where it and a second holder miss only one router. So while any
-holder is silent, a read asks a ledger that is not in an outage, and waits for up to 0.5 s.
-
 | Option | Verdict |
 |---|---|
 | A stale holder serves nothing | Two restarted routers would wait for the third, even a drained one. |
@@ -55,8 +52,8 @@ holder is silent, a read asks a ledger that is not in an outage, and waits for u
 ## What remains
 - During an outage of the ledger, a deletion is missed if one holder that stored it has an old disk, and the other has one
   too or was retired ([proof](bugs/members-3-retired-holder-keeps-copies-stale.md)).
-- Two holders without the ledger miss a deletion beyond a partition, if one of them counts as retired there
-  ([proof](bugs/fences-1-deletion-fails-after-a-drain.md)).
+- Two holders miss a deletion beyond a partition, if one of them counts as retired there
+  ([attempt and proof](bugs/fences-1-deletion-fails-after-a-drain.md)).
 - Reads need the ledger while holders on two routers are silent, and after a restart during its outage if one is, or if two are retired.
 - A holder that is cut off serves until its gossip times out, about 2 s.
 - A holder that is cut off from both others, and hears their heartbeats through a fourth router, does not notice its absence.

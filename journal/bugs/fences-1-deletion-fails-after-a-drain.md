@@ -21,26 +21,23 @@ holder there may serve a deleted response, as two such routers already could.
 (a model) showed it in the simulator, with a router that joined during the partition, so that the two holders miss only
 one router and did not ask the ledger. It repeated on real processes.
 
-**Second fix.** While any holder is silent, each read of an ended stream asks the ledger, unless that is in an outage. If
-no other rule requires the answer, the read waits for it for 0.5 s at most.
+**Second fix, undone.** While any holder was silent, each read of an ended stream asked the ledger, and waited for 0.5 s at most.
+That closed the case on real processes, but caused [reads-2](reads-2-references-wait-for-ledger.md) after any crash or drain.
 
-**Second test.** `test_holder_that_misses_one_router_serves_no_stream_that_the_ledger_lists_as_deleted`, and
-`test_one_silent_holder_does_not_make_reads_wait_for_a_slow_ledger` for the timeout.
-
-**Second cost.** After the loss or drain of one holder, each such read costs a ledger lookup on each holder that is asked,
-until the holder returns or the segment expires. After a crash of one of three routers, 200 concurrent reads of 200 tokens
+**Its cost.** After the loss or drain of one holder, each such read cost a ledger lookup on each holder that was asked,
+until the holder returned or the segment expired. After a crash of one of three routers, 200 concurrent reads of 200 tokens
 all succeeded, in one run on four cores. They took 0.35 s instead of 0.27 s, 1.2 s instead of 0.2 s if the ledger had just
 been paused, and 1.6 s instead of 0.3 s if it stalled for 0.38 s again and again.
 
-**What remains.** The two holders still serve the response if they have lost the ledger too, or it takes over 0.5 s.
-No rule prevents that and keeps reads and deletions available. A, B and C hold a response, and D joins later.
+**What remains.** The two holders serve the response. If they reach the ledger, a background fetch of the segment's
+deletions could bound that time, which was not built. If they do not, no rule prevents it and keeps reads and deletions available. A, B and C hold a response, and D joins later.
 
 1. B and C are dead, and drained. A and D must confirm a deletion, or it could never be confirmed.
 2. A is dead, and the ledger is down. B and C must serve, because one lost router and an outage must not stop a resume.
 3. A partition separates B and C from A, D and the ledger, and the operator drains both.
 
 A and D receive the same messages in runs 1 and 3, so they confirm. B and C receive the same in runs 2 and 3, so they serve.
-With only B drained, run 1 is the original bug. The ledger's timeout is a choice: without it, run 2 fails with a slow ledger.
+With only B drained, run 1 is the original bug.
 
 Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream_without_the_ledger`.
+`test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream`.

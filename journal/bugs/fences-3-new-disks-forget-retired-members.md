@@ -22,13 +22,12 @@ while it is silent again. The receivers then treat it as drained, with [that ris
 partition, and the two holders beyond it kept serving the response. An independent reviewer of the tests (a model)
 showed that in the simulator. It repeated on real processes.
 
-**Second fix.** That of [fences-1](fences-1-deletion-fails-after-a-drain.md), with the same test and cost: those two holders
-ask the ledger, because the first is silent.
+**Second fix, undone.** That of [fences-1](fences-1-deletion-fails-after-a-drain.md).
 
-**What remains.** They still serve the response if they have lost the ledger too. If both were down during the drain, they
+**What remains.** They serve the response. If both were down during the drain, they
 know nothing of it, and the proof of fences-1 applies. If one of them saw the drain, it could store the return on its disk,
 and require the ledger until every holder has heard of it. That needs another field in the catalog and in `ErasureReply`,
 and was not built.
 
 Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_fences_3_holder_that_returned_after_its_drain_serves_no_deleted_stream_without_the_ledger`.
+`test_fences_3_holder_that_returned_after_its_drain_serves_no_deleted_stream`.

@@ -44,5 +44,7 @@ One of the two holders that stored the deletion has an old disk, the other has o
 been down since the running holders started. They then have the same disks and messages as in a run without the deletion:
 a restart of all routers during an outage, with at most one drained. There they must serve, so no rule is both safe and available.
 
+That proof does not cover [two old disks with a running ledger](reads-4-two-old-disks.md).
+
 Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
 `test_members_3_deletion_outlives_a_retirement_and_an_old_disk_without_the_ledger`.

@@ -3,34 +3,59 @@
 import pytest
 
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.test_deletions_in_the_ledger import (
-    partition_with_drained_holder,
-    partition_with_outdated_retirement,
-    query_stream,
-    retire_router,
-    store_two_streams,
-)
+from tests.simulation.test_deletions_in_the_ledger import query_stream, retire_router, store_two_streams
 
 
-def is_deleted_stream_served_without_ledger(create_partition):
+def partition_with_drained_holder(cluster):
+    """Return a router that confirms deletions, and a holder beyond the partition that misses only that router."""
+    deleting, *isolated_routers = cluster.routers
+    cluster.add_router()
+    connected_routers = [deleting, cluster.routers[-1]]
+    for router in isolated_routers:
+        cluster.isolate_router(router, connected_routers)
+    cluster.advance_time(20)
+    for router in connected_routers:
+        router.processes[0]._membership.retire_router(isolated_routers[0].router_id)
+    cluster.advance_time(10)
+    return deleting, isolated_routers[1]
+
+
+def partition_with_outdated_retirement(cluster):
+    """Like `partition_with_drained_holder`, but the confirming router has missed the return of a drained holder."""
+    deleting, returned, other = cluster.routers
+    retire_router(cluster, returned)
+    deleting.kill()
+    cluster.routers.append(cluster.lost_routers.pop())
+    returned.start()
+    cluster.advance_time(10)
+    for router in returned, other:
+        cluster.isolate_router(router, [deleting])
+    for _ in range(2):
+        cluster.add_router()
+        cluster.isolate_router(cluster.routers[-1], [returned, other])
+    deleting.start()
+    cluster.advance_time(20)
+    return deleting, other
+
+
+def is_deleted_stream_served(create_partition):
     """Return whether one side of the partition confirms a deletion, and the other serves the stream 10 s later."""
     with check_setup():
         cluster, client, _ = store_two_streams()
         deleting_router, reading_router = create_partition(cluster)
         is_confirmed = query_stream(cluster, deleting_router, client, deletes=True) == "not_found"
-        cluster.ledger.outage_started_at = cluster.events.now
         cluster.advance_time(10)
         return is_confirmed and query_stream(cluster, reading_router, client) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fences-1: a retired holder that runs is not awaited")
-def test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream_without_the_ledger():
-    assert not is_deleted_stream_served_without_ledger(partition_with_drained_holder)
+def test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream():
+    assert not is_deleted_stream_served(partition_with_drained_holder)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fences-3: a holder keeps an outdated retirement")
-def test_fences_3_holder_that_returned_after_its_drain_serves_no_deleted_stream_without_the_ledger():
-    assert not is_deleted_stream_served_without_ledger(partition_with_outdated_retirement)
+def test_fences_3_holder_that_returned_after_its_drain_serves_no_deleted_stream():
+    assert not is_deleted_stream_served(partition_with_outdated_retirement)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="members-3: no running holder has the deletion")

@@ -345,59 +345,18 @@ def test_deletion_is_not_confirmed_with_the_report_of_a_holder_that_has_since_lo
     assert not (is_confirmed and query_stream(cluster, absent, deleted) is None)
 
 
-def partition_with_drained_holder(cluster):
-    """Return a router that confirms deletions, and a holder beyond the partition that misses only that router."""
-    deleting, *isolated_routers = cluster.routers
-    cluster.add_router()
-    connected_routers = [deleting, cluster.routers[-1]]
-    for router in isolated_routers:
-        cluster.isolate_router(router, connected_routers)
-    cluster.advance_time(20)
-    for router in connected_routers:
-        router.processes[0]._membership.retire_router(isolated_routers[0].router_id)
-    cluster.advance_time(10)
-    return deleting, isolated_routers[1]
-
-
-def partition_with_outdated_retirement(cluster):
-    """Like `partition_with_drained_holder`, but the confirming router has missed the return of a drained holder."""
-    deleting, returned, other = cluster.routers
-    retire_router(cluster, returned)
-    deleting.kill()
-    cluster.routers.append(cluster.lost_routers.pop())
-    returned.start()
-    cluster.advance_time(10)
-    for router in returned, other:
-        cluster.isolate_router(router, [deleting])
-    for _ in range(2):
-        cluster.add_router()
-        cluster.isolate_router(cluster.routers[-1], [returned, other])
-    deleting.start()
-    cluster.advance_time(20)
-    return deleting, other
-
-
-@pytest.mark.parametrize("create_partition", [partition_with_drained_holder, partition_with_outdated_retirement])
-def test_holder_that_misses_one_router_serves_no_stream_that_the_ledger_lists_as_deleted(create_partition):
-    cluster, deleted, kept = store_two_streams()
-    deleting, isolated = create_partition(cluster)
-    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
-
-    assert query_stream(cluster, isolated, deleted) == "not_found"
-    assert query_stream(cluster, isolated, kept) is None
-
-
-def test_one_silent_holder_does_not_make_reads_wait_for_a_slow_ledger(monkeypatch):
+def test_one_silent_holder_does_not_make_reads_ask_the_ledger(monkeypatch):
     cluster, _, kept = store_two_streams()
     cluster.lose_router(cluster.routers[2])
     cluster.advance_time(10)
-    monkeypatch.setattr(LedgerLink, "submit_deletion", lambda link, operation, callback: None)
+    lookups = []
+    monkeypatch.setattr(LedgerLink, "submit_deletion", lambda link, operation, callback: lookups.append(operation))
 
     reader = Client(cluster, kept.request, kept.receipt)
     reader.connect(cluster.routers[0])
     assert query_stream(cluster, cluster.routers[0], kept) is None
     cluster.run_until(lambda: reader.is_finished, 0.7)
-    assert reader.token_ids == kept.token_ids
+    assert reader.token_ids == kept.token_ids and lookups == []
 
 
 @pytest.mark.parametrize("is_ledger_available", [True, False], ids=["outage after the drains", "outage before them"])

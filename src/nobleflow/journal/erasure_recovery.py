@@ -13,9 +13,8 @@ ledger while a holder and another router are silent.
 They may not know that router, but every holder knows the segment's first members. So while two of those are silent, a
 deletion is not confirmed without all holders.
 
-Retired holders are exempt from that, although they may still run. So while any holder is silent, reads ask a ledger
-that answers. Without the ledger, a copy is served despite retired holders, unless two of them may have confirmed a
-deletion before their retirement.
+Retired holders are exempt from that. Without the ledger, a copy is served despite them, unless two of them may have
+confirmed a deletion before their retirement.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -116,9 +115,6 @@ class ErasureRecovery:
             return False
         dead_ids = (key for key in self._list_dead_peers() if includes_retired or not self._is_peer_retired(key))
         return count_routers((*holder_ids, *dead_ids)) > 1
-
-    def has_silent_holder(self, segment_id: SegmentId) -> bool:
-        return bool(self._list_silent_holders(segment_id))
 
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
         silent_ids = self._list_silent_holders(segment_id).difference(self._store.catalog.retired_ids)

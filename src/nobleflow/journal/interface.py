@@ -132,9 +132,6 @@ class JournalPort(Protocol):
         ones that stored a deletion before their removal.
         """
 
-    def has_silent_holder(self, segment_id: SegmentId) -> bool:
-        """Return whether a present or former member is not alive. It may confirm deletions beyond a partition."""
-
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
         """Return False while a silent holder may serve the segment without asking the ledger for its deletions."""
 

@@ -294,9 +294,6 @@ class Journal:
     def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
         return self._erasure_recovery.may_lack_deletions(segment_id, includes_retired=includes_retired)
 
-    def has_silent_holder(self, segment_id: SegmentId) -> bool:
-        return self._erasure_recovery.has_silent_holder(segment_id)
-
     def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
         return self._erasure_recovery.can_confirm_deletion(segment_id)
 

@@ -15,8 +15,6 @@ from nobleflow.streams.subscriptions import build_update
 from nobleflow.streams.token_log import TokenView
 
 _CACHED_STREAM_COUNT = 16
-_OPTIONAL_LOOKUP_TIMEOUT_SECONDS = 0.5
-"""Well below the timeout of a query, so that one silent holder and a slow ledger do not fail reads."""
 
 _Request = Subscribe | Query
 _Copy = tuple[StreamSummary, Callable[[], TokenView]]
@@ -33,8 +31,6 @@ class EndedStreams:
         """By the archive item that is being read for them."""
         self._ledger_requests: dict[tuple[StreamKey, bool], dict[tuple[ProcessId, int], _Request]] = {}
         """By the stream whose deletion the ledger is recording (True) or looking up (False) for them."""
-        self._ledger_call_times: dict[tuple[StreamKey, bool], float] = {}
-        """When each of those calls was submitted."""
 
     def can_answer(self, receipt: str) -> bool:
         key = parse_receipt(receipt)
@@ -87,13 +83,9 @@ class EndedStreams:
         return segment is not None and key.stream_index in segment.rejected_indexes
 
     def _needs_deletion_lookup(self, key: StreamKey) -> bool:
-        """Neither a retired holder nor a single silent one must make a read wait for the ledger's return."""
-        journal, now = self._table.journal, self._context.clock.monotonic()
+        """A retired holder never answers, so its silence alone must not make a read wait for the ledger's return."""
         is_ledger_available = not self._context.ledger.get_outage_seconds()
-        if journal.may_lack_deletions(key.segment_id, includes_retired=is_ledger_available):
-            return True
-        has_timed_out = now - self._ledger_call_times.get((key, False), now) > _OPTIONAL_LOOKUP_TIMEOUT_SECONDS
-        return is_ledger_available and not has_timed_out and journal.has_silent_holder(key.segment_id)
+        return self._table.journal.may_lack_deletions(key.segment_id, includes_retired=is_ledger_available)
 
     def _call_ledger(self, operation: DeletionOperation, process_id: ProcessId, request: _Request) -> None:
         """The ledger has every confirmed deletion. See journal/erasure-recovery.md."""
@@ -108,7 +100,6 @@ class EndedStreams:
             if result.count:
                 self._table.journal.delete_archive_item(*key)
             requests = self._ledger_requests.pop(call_key)
-            del self._ledger_call_times[call_key]
             if isinstance(operation, RecordDeletion):
                 # The second holder may have lost the deletion before a third one fetched the ledger's list.
                 self._table.journal.confirm_deletion(*key, partial(answer_requests, requests))
@@ -116,7 +107,6 @@ class EndedStreams:
                 answer_requests(requests)
 
         if call_key not in self._ledger_requests:
-            self._ledger_call_times[call_key] = self._context.clock.monotonic()
             self._context.ledger.submit_deletion(operation, receive_result)
         self._ledger_requests.setdefault(call_key, {})[process_id, _get_request_id(request)] = request
         self._release_local_reader(process_id, request)
