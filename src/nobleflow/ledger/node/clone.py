@@ -6,6 +6,7 @@ Usage: python -m nobleflow.ledger.node.clone BINARY_DIRECTORY DSN DIRECTORY STAG
 import contextlib
 import ctypes
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -17,7 +18,13 @@ from typing import IO
 import psutil
 
 from nobleflow.ledger.node.history import is_directory_empty, is_superseded, read_history, read_system_id
-from nobleflow.ledger.node.page_headers import find_invalid_pages
+from nobleflow.ledger.node.page_headers import (
+    find_invalid_pages,
+    find_referenced_blocks,
+    find_zeroed_blocks,
+    read_wal_range,
+)
+from nobleflow.ledger.node.server_config import LEDGER_USER
 from nobleflow.network.accepted_files import open_copy
 from nobleflow.network.files import sync_path
 
@@ -32,6 +39,10 @@ MAX_FAILED_PROBE_COUNT = 3
 
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
+_PRIMARY_KEYS_QUERY = (
+    "SELECT pg_relation_filepath(indrelid), pg_relation_filepath(indexrelid) FROM pg_index "
+    "WHERE indisprimary AND indisvalid"
+)
 
 
 class ReplacementError(Exception):
@@ -43,7 +54,7 @@ class SourceLostError(Exception):
 
 
 class DamagedPageError(Exception):
-    """The primary has a page with a damaged header."""
+    """The primary has a page with a damaged header, or a page of zeros that held rows."""
 
 
 BACKUP_ERRORS = (DamagedPageError, SourceLostError, subprocess.CalledProcessError)
@@ -86,14 +97,50 @@ def create_verified_backup(binary_directory: Path, dsn: str, output_directory: P
         if (timeline := _fetch_primary_timeline(binary_directory, dsn)) is None:
             raise SourceLostError("no primary responds")
         _run_base_backup(binary_directory, dsn, output_directory, label, timeline)
-        if not (invalid_pages := set(find_invalid_pages(output_directory))):
+        invalid_pages = set(find_invalid_pages(output_directory))
+        invalid_pages |= _find_lost_pages(binary_directory, dsn, output_directory)
+        if not invalid_pages:
             return
         if damaged_pages := invalid_pages & previous_pages:
             _report_damaged_page(binary_directory, dsn, timeline)
             path, page_index = min(damaged_pages)
-            raise DamagedPageError(f"the primary of {timeline=} has a damaged page header: {path=}, {page_index=}")
+            raise DamagedPageError(f"the primary of {timeline=} has a damaged page: {path=}, {page_index=}")
         previous_pages |= invalid_pages
         shutil.rmtree(output_directory, ignore_errors=True)
+
+
+def _find_lost_pages(binary_directory: Path, dsn: str, backup_directory: Path) -> set[tuple[str, int]]:
+    """Return the table and block number of each page of zeros that the table's primary key refers to.
+
+    Extending a file leaves such pages too, so a page without that evidence is valid, also if a command fails.
+    """
+    if not (zeroed_blocks := find_zeroed_blocks(backup_directory)):
+        return set()
+    # After the backup, the query omits dropped and rewritten tables, whose files the backup may have padded with zeros.
+    options = ["--no-align", "--tuples-only", f"--command={_PRIMARY_KEYS_QUERY}", f"{dsn}&dbname={LEDGER_USER}"]
+    try:
+        rows = subprocess.check_output([binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS, text=True)
+        pages = {
+            (table_path, block_number)
+            for table_path, _, index_path in (row.partition("|") for row in rows.splitlines())
+            if table_path in zeroed_blocks
+            for block_number in zeroed_blocks[table_path].intersection(
+                find_referenced_blocks(backup_directory, index_path)
+            )
+        }
+        truncated_paths = _read_truncated_paths(binary_directory, backup_directory) if pages else set()
+    except (FileNotFoundError, subprocess.SubprocessError) as error:
+        sys.stderr.write(f"the pages of zeros in {backup_directory} are not verified: {type(error).__name__}\n")
+        return set()
+    return {(path, block_number) for path, block_number in pages if path not in truncated_paths}
+
+
+def _read_truncated_paths(binary_directory: Path, backup_directory: Path) -> set[str]:
+    """Return the relations that were truncated during the backup. A truncation follows its WAL record (storage.c)."""
+    timeline, start, end = read_wal_range(backup_directory)
+    options = [f"--path={backup_directory / 'pg_wal'}", f"--timeline={timeline}", f"--start={start}", f"--end={end}"]
+    records = subprocess.check_output([binary_directory / "pg_waldump", *options, "--rmgr=Storage"], text=True)
+    return set(re.findall(r"TRUNCATE (\S+) to ", records))
 
 
 def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path, label: str, timeline: str) -> None:
