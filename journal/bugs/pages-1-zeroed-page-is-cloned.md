@@ -10,10 +10,24 @@ A wallet of that page then got 404, in 1 of 1 runs.
 **Cause.** PostgreSQL extends a file with zeroed pages, and so accepts one anywhere as empty (`bufpage.c`). Neither a
 query nor a clone reports it.
 
-**Fix.** None was tried. Refusing every zeroed page would refuse healthy clones. The visibility map could expose only a
-page that is unchanged since a vacuum. A comparison with the other standby could protect clones, but must allow for its
-lag and for truncations, and could not be shown safe in the time left. Neither corrects the primary's own answers.
+**Fix, for clones and backups.** A page of zeros is damaged if a leaf of the table's primary key refers to it, and that
+leaf's LSN is before the backup's start. The row was then written before the backup's checkpoint. Only a later truncation
+explains the zeros otherwise, so a table with a truncation in the backup's WAL is skipped. Pages from an extension have no
+index entries. As in [money-1](money-1-clone-copies-damaged-header.md), the page must appear in two backups, and the primary
+then switches over. If the catalog query or `pg_waldump` fails, the backup is accepted with a message.
 
-**Test.** `test_pages_1_clone_with_a_zeroed_page_keeps_the_intact_database`, expected to fail.
+None of 89 backups of healthy servers, on PostgreSQL 15 and 18, showed a lost page. They ran under bulk loads, vacuum
+truncations, rewrites and 9 crashes; 78 had pages of zeros, and 39 needed the truncation rule.
 
-**Cost.** None.
+**Rejected options.** Refusing every zeroed page would refuse healthy clones. The visibility map covers only pages that are
+unchanged since a vacuum. A comparison with another copy must allow for its lag, and a replaced machine has none.
+
+**What remains.** The primary's own queries omit the rows until a clone or backup causes a switchover; PostgreSQL has no
+setting that makes this an error. The loss is still copied if new rows reuse the page first, if the index is rebuilt, or if
+all leaves that refer to the page change during a backup's checkpoint. A zeroed page of an index is copied too.
+
+**Test.** `tests/integration/ledger/test_zeroed_pages.py`. `test_pages_1_query_of_a_zeroed_page_omits_no_rows` is expected
+to fail.
+
+**Cost.** A clone reads its files once more, and the primary key of each table that has a page of zeros. If every copy has
+lost the page, clones fail until a restore or a `REINDEX`.

@@ -2,19 +2,17 @@
 
 import contextlib
 
+import asyncpg
 import pytest
 
-from nobleflow.ledger.node.clone import DamagedPageError
-from tests.unit.ledger.test_page_headers import TABLE_PATH, VALID_PAGE, run_clone
+from tests.integration.ledger.test_zeroed_pages import ROW_COUNT, run_server
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pages-1: a zeroed page appears unused")
-def test_pages_1_clone_with_a_zeroed_page_keeps_the_intact_database(tmp_path):
-    local_table = tmp_path / "local" / TABLE_PATH
-    local_table.parent.mkdir(parents=True)
-    local_table.write_bytes(VALID_PAGE * 2)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pages-1: a query takes a zeroed page for unused")
+async def test_pages_1_query_of_a_zeroed_page_omits_no_rows(tmp_path, allocate_port):
+    async with run_server(tmp_path, allocate_port()) as server:
+        await server.write_zeroed_page(0)
 
-    with contextlib.suppress(DamagedPageError):
-        run_clone(tmp_path, [bytes(8192) + VALID_PAGE] * 2)
-
-    assert local_table.read_bytes() == VALID_PAGE * 2
+    async with run_server(tmp_path, allocate_port()) as server:
+        with contextlib.suppress(asyncpg.DataCorruptedError):
+            assert await server.connection.fetchval("SELECT count(amount) FROM items") == ROW_COUNT

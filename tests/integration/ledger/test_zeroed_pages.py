@@ -1,6 +1,7 @@
 """A backup is refused for a page of zeros that held rows, and for no page of zeros that PostgreSQL itself leaves."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 from collections.abc import AsyncIterator
@@ -18,13 +19,17 @@ from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
 
 PAGE_BYTES = 8192
-INSERT_ROWS = "INSERT INTO items SELECT id, 0 FROM generate_series(1, 2000) AS id"
+ROW_COUNT = 2000
+CREATE_ITEMS = f"""
+    CREATE TABLE items (id integer PRIMARY KEY, amount integer);
+    INSERT INTO items SELECT id, 0 FROM generate_series(1, {ROW_COUNT}) AS id
+"""
 
 
 @dataclass
 class Server:
     directory: Path
-    dsn: str
+    source: clone.BackupSource
     connection: asyncpg.Connection
 
     async def get_path(self, relation: str) -> str:
@@ -38,23 +43,31 @@ class Server:
 
     async def create_backup(self) -> Path:
         backup = self.directory / "backup"
-        await asyncio.to_thread(clone.create_verified_backup, find_postgres_directory(), self.dsn, backup, "test")
+        await asyncio.to_thread(clone.create_verified_backup, self.source, backup, "test")
         return backup
 
 
-@pytest.fixture
-async def server(tmp_path, allocate_port, monkeypatch) -> AsyncIterator[Server]:
-    """The table `items` has rows in blocks 0 to 8, and has never been vacuumed."""
-    monkeypatch.setattr(clone, "PROBE_TIMEOUT_SECONDS", 120)
+@contextlib.asynccontextmanager
+async def run_server(directory: Path, port: int) -> AsyncIterator[Server]:
+    """The table `items` starts with rows in blocks 0 to 8, and is never vacuumed automatically."""
     parameters = {**SMALL_SERVER, "autovacuum": "off", "fsync": "off", "wal_keep_size": "1GB"}
-    with run_standalone_postgres(tmp_path, allocate_port(), parameters) as dsn:
-        connection = await asyncpg.connect(dsn)
-        await connection.execute(f"CREATE DATABASE {LEDGER_USER}")
-        await connection.close()
+    is_new = not (directory / "data").exists()
+    with run_standalone_postgres(directory, port, parameters) as dsn:
+        source = clone.BackupSource(find_postgres_directory(), f"{dsn}?target_session_attrs=primary", 120)
+        if is_new:
+            source.run_query(f"CREATE DATABASE {LEDGER_USER}", "dbname=postgres")
+            source.run_query(CREATE_ITEMS, f"dbname={LEDGER_USER}")
         connection = await asyncpg.connect(dsn, database=LEDGER_USER)
-        await connection.execute(f"CREATE TABLE items (id integer PRIMARY KEY, amount integer); {INSERT_ROWS}")
-        yield Server(tmp_path, f"{dsn}?target_session_attrs=primary", connection)
-        await connection.close()
+        try:
+            yield Server(directory, source, connection)
+        finally:
+            await connection.close()
+
+
+@pytest.fixture
+async def server(tmp_path, allocate_port) -> AsyncIterator[Server]:
+    async with run_server(tmp_path, allocate_port()) as server:
+        yield server
 
 
 @pytest.mark.parametrize("block_number", [0, 8])
@@ -64,6 +77,15 @@ async def test_backup_with_a_zeroed_page_that_held_rows_is_refused(server, block
     path = await server.get_path("items")
     with pytest.raises(clone.DamagedPageError, match=f"{path=}, page_index={block_number}"):
         await server.create_backup()
+
+
+async def test_reindex_accepts_the_loss_of_a_zeroed_page(tmp_path, allocate_port):
+    async with run_server(tmp_path, allocate_port()) as server:
+        await server.write_zeroed_page(0)
+    async with run_server(tmp_path, allocate_port()) as server:
+        await server.connection.execute("REINDEX TABLE items")
+
+        assert 0 in find_zeroed_blocks(await server.create_backup())[await server.get_path("items")]
 
 
 async def test_backup_with_unused_pages_of_zeros_is_accepted(server):
@@ -109,4 +131,4 @@ async def test_table_that_is_truncated_during_the_backup_has_no_lost_page(server
 
     assert find_zeroed_blocks(backup)[table_path] == set(find_referenced_blocks(backup, index_path)) == set(range(9))
     assert table_path in clone._read_truncated_paths(find_postgres_directory(), backup)
-    assert clone._find_lost_pages(find_postgres_directory(), server.dsn, backup) == set()
+    assert clone._find_lost_pages(server.source, backup) == set()

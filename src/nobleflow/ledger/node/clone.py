@@ -11,6 +11,7 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from secrets import token_hex
 from typing import IO
@@ -60,6 +61,19 @@ class DamagedPageError(Exception):
 BACKUP_ERRORS = (DamagedPageError, SourceLostError, subprocess.CalledProcessError)
 
 
+@dataclass(frozen=True)
+class BackupSource:
+    binary_directory: Path
+    dsn: str
+    query_timeout_seconds: float
+    """It includes the connection, in which libpq waits for every silent address before the primary's."""
+
+    def run_query(self, query: str, dsn_parameter: str) -> str:
+        options = ["--no-align", "--tuples-only", f"--command={query}", f"{self.dsn}&{dsn_parameter}"]
+        command: list[str | Path] = [self.binary_directory / "psql", *options]
+        return subprocess.check_output(command, timeout=self.query_timeout_seconds, text=True)
+
+
 def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: bool = False) -> None:
     """Exchange `directory` atomically with `clone_directory`, a later and durable copy of a primary.
 
@@ -85,31 +99,31 @@ def clone_primary(
     binary_directory: Path, dsn: str, directory: Path, staging_directory: Path, *, is_unreadable: bool = False
 ) -> None:
     shutil.rmtree(staging_directory, ignore_errors=True)
-    create_verified_backup(binary_directory, dsn, staging_directory, CLONE_LABEL)
+    create_verified_backup(BackupSource(binary_directory, dsn, PROBE_TIMEOUT_SECONDS), staging_directory, CLONE_LABEL)
     replace_database(directory, staging_directory, is_unreadable=is_unreadable)
     shutil.rmtree(staging_directory, ignore_errors=True)
 
 
-def create_verified_backup(binary_directory: Path, dsn: str, output_directory: Path, label: str) -> None:
+def create_verified_backup(source: BackupSource, output_directory: Path, label: str) -> None:
     """A read during a write can also give an invalid header, so only a page that has one in two backups is damaged."""
     previous_pages: set[tuple[str, int]] = set()
     while True:
-        if (timeline := _fetch_primary_timeline(binary_directory, dsn)) is None:
+        if (timeline := _fetch_primary_timeline(source)) is None:
             raise SourceLostError("no primary responds")
-        _run_base_backup(binary_directory, dsn, output_directory, label, timeline)
+        _run_base_backup(source, output_directory, label, timeline)
         invalid_pages = set(find_invalid_pages(output_directory))
-        invalid_pages |= _find_lost_pages(binary_directory, dsn, output_directory)
+        invalid_pages |= _find_lost_pages(source, output_directory)
         if not invalid_pages:
             return
         if damaged_pages := invalid_pages & previous_pages:
-            _report_damaged_page(binary_directory, dsn, timeline)
+            _report_damaged_page(source, timeline)
             path, page_index = min(damaged_pages)
             raise DamagedPageError(f"the primary of {timeline=} has a damaged page: {path=}, {page_index=}")
         previous_pages |= invalid_pages
         shutil.rmtree(output_directory, ignore_errors=True)
 
 
-def _find_lost_pages(binary_directory: Path, dsn: str, backup_directory: Path) -> set[tuple[str, int]]:
+def _find_lost_pages(source: BackupSource, backup_directory: Path) -> set[tuple[str, int]]:
     """Return the table and block number of each page of zeros that the table's primary key refers to.
 
     Extending a file leaves such pages too, so a page without that evidence is valid, also if a command fails.
@@ -117,9 +131,8 @@ def _find_lost_pages(binary_directory: Path, dsn: str, backup_directory: Path) -
     if not (zeroed_blocks := find_zeroed_blocks(backup_directory)):
         return set()
     # After the backup, the query omits dropped and rewritten tables, whose files the backup may have padded with zeros.
-    options = ["--no-align", "--tuples-only", f"--command={_PRIMARY_KEYS_QUERY}", f"{dsn}&dbname={LEDGER_USER}"]
     try:
-        rows = subprocess.check_output([binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS, text=True)
+        rows = source.run_query(_PRIMARY_KEYS_QUERY, f"dbname={LEDGER_USER}")
         pages = {
             (table_path, block_number)
             for table_path, _, index_path in (row.partition("|") for row in rows.splitlines())
@@ -128,7 +141,7 @@ def _find_lost_pages(binary_directory: Path, dsn: str, backup_directory: Path) -
                 find_referenced_blocks(backup_directory, index_path)
             )
         }
-        truncated_paths = _read_truncated_paths(binary_directory, backup_directory) if pages else set()
+        truncated_paths = _read_truncated_paths(source.binary_directory, backup_directory) if pages else set()
     except (FileNotFoundError, subprocess.SubprocessError) as error:
         sys.stderr.write(f"the pages of zeros in {backup_directory} are not verified: {type(error).__name__}\n")
         return set()
@@ -143,12 +156,12 @@ def _read_truncated_paths(binary_directory: Path, backup_directory: Path) -> set
     return set(re.findall(r"TRUNCATE (\S+) to ", records))
 
 
-def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path, label: str, timeline: str) -> None:
+def _run_base_backup(source: BackupSource, output_directory: Path, label: str, timeline: str) -> None:
     """pg_basebackup has no timeout, and is silent during a long checkpoint. A second connection probes its source."""
-    options = [f"--dbname={dsn}", f"--pgdata={output_directory}", f"--label={label}"]
-    command = [str(binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot"]
+    options = [f"--dbname={source.dsn}", f"--pgdata={output_directory}", f"--label={label}"]
+    command = [str(source.binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot"]
     with (
-        _report_checksum_error(binary_directory, dsn, timeline) as error_file,
+        _report_checksum_error(source, timeline) as error_file,
         subprocess.Popen(command, stderr=error_file, env=os.environ | {"LC_ALL": "C"}) as backup,
     ):
         failed_probe_count = 0
@@ -157,7 +170,7 @@ def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path, l
                 if exit_code := backup.wait(PROBE_INTERVAL_SECONDS):
                     raise subprocess.CalledProcessError(exit_code, command[0])
                 return
-            has_source = _fetch_primary_timeline(binary_directory, dsn) == timeline
+            has_source = _fetch_primary_timeline(source) == timeline
             failed_probe_count = 0 if has_source else failed_probe_count + 1
         parent = psutil.Process(backup.pid)
         for process in (*parent.children(), parent):  # A child receives the WAL.
@@ -167,7 +180,7 @@ def _run_base_backup(binary_directory: Path, dsn: str, output_directory: Path, l
 
 
 @contextlib.contextmanager
-def _report_checksum_error(binary_directory: Path, dsn: str, timeline: str) -> Iterator[IO[str]]:
+def _report_checksum_error(source: BackupSource, timeline: str) -> Iterator[IO[str]]:
     """Yield a file for pg_basebackup's stderr. Notify the primary of `timeline` if it reports a checksum error."""
     with open_copy(b"") as error_path, open(error_path, "w+", errors="replace") as error_file:
         try:
@@ -176,23 +189,19 @@ def _report_checksum_error(binary_directory: Path, dsn: str, timeline: str) -> I
             error_file.seek(0)
             sys.stderr.write(error_text := error_file.read())
             if "checksum error occurred" in error_text:
-                _report_damaged_page(binary_directory, dsn, timeline)
+                _report_damaged_page(source, timeline)
 
 
-def _report_damaged_page(binary_directory: Path, dsn: str, timeline: str) -> None:
+def _report_damaged_page(source: BackupSource, timeline: str) -> None:
     """Notify the primary of `timeline`, which then switches over. Its successor is not notified."""
-    if _fetch_primary_timeline(binary_directory, dsn) == timeline:
-        options = [f"--command=NOTIFY {CHECKSUM_ERROR_CHANNEL}", f"{dsn}&dbname=postgres"]
+    if _fetch_primary_timeline(source) == timeline:
         with contextlib.suppress(subprocess.SubprocessError):
-            subprocess.check_output([binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS)
+            source.run_query(f"NOTIFY {CHECKSUM_ERROR_CHANNEL}", "dbname=postgres")
 
 
-def _fetch_primary_timeline(binary_directory: Path, dsn: str) -> str | None:
-    options = ["--no-align", "--tuples-only", "--command=IDENTIFY_SYSTEM", f"{dsn}&replication=true"]
+def _fetch_primary_timeline(source: BackupSource) -> str | None:
     try:
-        output = subprocess.check_output(
-            [binary_directory / "psql", *options], timeout=PROBE_TIMEOUT_SECONDS, text=True
-        )
+        output = source.run_query("IDENTIFY_SYSTEM", "replication=true")
     except subprocess.SubprocessError:
         return None
     return output.split("|")[1]
