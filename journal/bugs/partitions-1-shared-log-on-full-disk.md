@@ -17,5 +17,5 @@ taken for another holder's. Periodic reports for all closed segments would doubl
 
 **Test.** `test_deleted_prompt_leaves_a_log_file_that_it_shares_on_a_full_disk`.
 
-**Cost.** A process that restarts on its full disk has no copy of those segments, and fetches them from the two others. Each
+**Cost.** The first version caused [serving-3](serving-3-two-released-logs.md), whose fix narrows the rule. A process that restarts on its full disk has no copy of those segments, and fetches them from the two others. Each
 write of the catalog builds a set of the closed segments.

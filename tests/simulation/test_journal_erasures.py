@@ -192,6 +192,26 @@ def test_deleted_prompt_leaves_a_log_file_that_it_shares_on_a_full_disk(is_other
     assert [node.read_archive(segment_id) for node in cluster.nodes] == [[None]] * 3
 
 
+def test_two_full_members_keep_their_logs_although_an_added_holder_has_the_archive(monkeypatch):
+    cluster = JournalCluster(node_count=4)
+    leader, *full_nodes, added = cluster.nodes
+    segment_id = fill_segment(cluster, [b"kept"])
+    cluster.advance_time(2)
+    with monkeypatch.context() as patch:  # The disks fill between the closing entry and the catalog.
+        for node in full_nodes:
+            patch.setattr(node.journal._store.writer, "start_write", lambda *_: None)
+        leader.journal.close_segment(segment_id)
+        cluster.advance_time(0.5)
+    for node in full_nodes:
+        node.disk.free_bytes = 0
+    leader.journal.add_holder(segment_id, added.process_id)
+
+    cluster.advance_time(60)
+
+    assert added.read_archive(segment_id) == [b"kept"]
+    assert all(has_log_payload(node, b"kept") for node in full_nodes)
+
+
 def test_two_intact_holders_do_not_wait_for_a_replaced_one():
     cluster = JournalCluster(node_count=4)
     emptied, replaced, *intact_nodes = cluster.nodes

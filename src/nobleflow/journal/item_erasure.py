@@ -100,12 +100,14 @@ class ItemEraser:
             self._context.send_message(holder_id, report)
 
     def _release_logs(self) -> None:
-        """Release each closed segment's log without a durable catalog, if two other routers have the archive.
+        """Release each closed segment's log without a durable catalog, if all other holders have the archive.
 
-        Segments share log files, so the log of any of them can keep another's erased text on the disk.
+        Segments share log files, so the log of any of them can keep another's erased text on the disk. A released
+        log can leave a prefix, like an old disk, so no second member may release its log.
         """
         for segment_id in filter(self._store.is_releasing, self._store.catalog.markers):
-            if count_routers(self._archive_holder_ids.get(segment_id, ())) > 1:
+            peer_ids = self._archive_holder_ids.get(segment_id, set())
+            if count_routers(peer_ids) > 1 and peer_ids.issuperset(self._context.list_other_holders(segment_id)):
                 self._store.writer.release_log(segment_id)
             else:
                 self._send_report(replace(self._build_report(segment_id), requests_reply=True))
