@@ -19,6 +19,8 @@ accepts new streams, and now checks for two healthy routers too.
 **Changed test.** `test_drain_waits_for_an_election_that_needs_its_vote[3]` failed after the fix. It killed the drained router
 0.1 s after sending its resignation, whereas a process exits with 0 only once that is confirmed. It had passed because the
 leader with the failing disk stepped down just after the resignation; now the returning workers make it write, and step down,
-earlier. The test now waits for the real condition. Its faults, times and assertion are unchanged.
+earlier. The test now waits for the real condition. Its faults, times and assertion are unchanged. An independent
+tester (a model) confirmed that the old case was wrong, and found one mutant that only the old case of five routers caught. That case
+runs in both forms.
 
 **Cost.** One pass over the open segments for each published load, while no segment can open.

@@ -7,9 +7,11 @@ from unittest.mock import Mock
 import pytest
 
 from nobleflow.api.http.liveness import compute_recheck_delay
+from nobleflow.client import AsyncClient
 from nobleflow.client import openai as transport
 from tests.known_issues.setup_checks import check_setup
 from tests.support import wait_until
+from tests.unit.api.fakes import API_KEY
 from tests.unit.client.test_close_reports import NO_RESPONSE, OPEN_STREAM, REQUEST, encode_response, serve_responses
 from tests.unit.client.test_openai_transport import create_sdk
 
@@ -52,3 +54,19 @@ async def test_sdks_3_report_outlives_the_close_of_its_client():
         await asyncio.sleep(3)
 
     assert len(router.reports) > report_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="interruptions-2: the close only starts its report")
+async def test_interruptions_2_native_stream_is_reported_when_its_close_returns():
+    async with serve_responses([NO_RESPONSE]) as router, AsyncClient(router.url, API_KEY) as client:
+        with check_setup():
+            stream = client.create_stream(**REQUEST, max_tokens=10)
+            read = asyncio.create_task(stream.read_text())
+            await wait_until(lambda: router.calls)
+            read.cancel()
+            await asyncio.wait([read])
+            await stream.aclose()
+            report_count = len(router.reports)
+            await wait_until(lambda: router.reports)
+
+    assert report_count == 1

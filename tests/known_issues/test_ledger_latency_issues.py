@@ -14,7 +14,14 @@ from nobleflow.ledger.node.etcd import _encode
 from nobleflow.ledger.node.patroni_state import _SYNC_KEY
 from nobleflow.ledger.node.recovery import EmptyCopy, NodeStatus
 from tests.known_issues.setup_checks import check_setup
-from tests.unit.ledger.test_slow_primary import MEMBERS, PRIMARY, STANDBY, THIRD_NODE, run_in_virtual_time
+from tests.unit.ledger.test_slow_primary import (
+    MEMBERS,
+    PRIMARY,
+    STANDBY,
+    THIRD_NODE,
+    run_in_virtual_time,
+    run_watchdog,  # noqa: F401
+)
 
 
 def is_startup_barrier_opened(data_directory, round_trip_seconds):
@@ -63,3 +70,11 @@ def test_money_4_another_node_can_take_over_from_a_successor_that_pauses_at_its_
         assert leader_name == STANDBY.name
 
     assert standby_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="links-3: the target's link must be under 0.15 s")
+def test_links_3_etcd_leadership_moves_to_a_link_that_is_three_times_faster(run_watchdog):  # noqa: F811
+    with check_setup():
+        assert run_watchdog({PRIMARY: 0.6, THIRD_NODE: 0.12}, 10, etcd_leader=PRIMARY).transfer_targets
+
+    assert run_watchdog({PRIMARY: 0.6, THIRD_NODE: 0.18}, 10, etcd_leader=PRIMARY).transfer_targets

@@ -140,3 +140,22 @@ def test_partitions_2_idle_worker_leaves_half_of_the_routers_without_the_ledger(
         cluster.advance_time(25)
 
     assert worker.link.process.router in connected_routers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="interruptions-1: a request for a slot is not forwarded")
+def test_interruptions_1_handoff_reaches_an_idle_worker_behind_a_cut_link():
+    with check_setup():
+        cluster = SimulatedCluster(router_count=4).start()
+        leader = cluster.routers[0]
+        lost_worker = cluster.add_worker(router=leader, decode_tokens_per_second=10)
+        client = start_stream(cluster, 400)
+        [non_member] = set(cluster.routers).difference(list_member_routers(cluster, client))
+        idle_worker = cluster.add_worker(router=non_member)
+        cluster.advance_time(2)
+        cluster.isolate_router(non_member, [leader])
+        cluster.advance_time(15)
+        lost_worker.drop()
+        cluster.run_until(lambda: client.end, timeout_seconds=60)
+        assert idle_worker.agent.is_connected
+
+    assert client.end == ("length", 400)

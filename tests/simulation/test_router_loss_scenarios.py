@@ -182,16 +182,19 @@ def test_vacancy_goes_to_the_process_that_has_the_log():
     ] * 3
 
 
-@pytest.mark.parametrize("router_count", [3, 5])
-def test_drain_waits_for_an_election_that_needs_its_vote(router_count):
+@pytest.mark.parametrize(("router_count", "awaits_confirmation"), [(3, True), (5, True), (5, False)])
+def test_drain_waits_for_an_election_that_needs_its_vote(router_count, awaits_confirmation):
     cluster, client, (leader, drained, lost) = start_stream(router_count)
     cluster.events.schedule(0.6, setattr, leader.disks[0], "is_failing", True)
     cluster.events.schedule(0.6, cluster.lose_router, lost)
     cluster.events.schedule(7, setattr, leader.disks[0], "is_failing", False)
-    core = drained.processes[0].core
-    core.start_drain()
-    cluster.run_until(core.resign, DRAIN_TIMEOUT_SECONDS)  # The condition on which a process exits with 0.
-    cluster.advance_time(0.1)
+    if awaits_confirmation:
+        core = drained.processes[0].core
+        core.start_drain()
+        cluster.run_until(core.resign, DRAIN_TIMEOUT_SECONDS)  # The condition on which a process exits with 0.
+        cluster.advance_time(0.1)
+    else:
+        drain_router(cluster, drained)
     drained.kill()
     drained.start()
     assert_progress(cluster, client)

@@ -178,9 +178,12 @@ def test_etcd_leadership_moves_only_to_a_node_with_a_fast_link(
 ):
     latencies = dict(zip((PRIMARY, THIRD_NODE), peer_latencies, strict=True))
 
-    effects = run_watchdog(latencies, 10, etcd_leader=etcd_leader)
+    transfer_timeout_seconds = 3 if latencies[PRIMARY] < 1 else 5
+
+    effects = run_watchdog(latencies, transfer_timeout_seconds if expected_targets else 10, etcd_leader=etcd_leader)
 
     assert effects.transfer_targets == expected_targets
+    assert [call.args[1] for call in etcd_leadership.EtcdClient.call_args_list] == [etcd_leader] * len(expected_targets)
 
 
 @pytest.mark.parametrize("latency_seconds", [0.34, 0.6])
