@@ -42,7 +42,7 @@ replaced during an outage, its ended streams get 503 until the ledger returns.
 ## What remains
 One of the two holders that stored the deletion has an old disk, the other has one too or is retired, and the ledger has
 been down since the running holders started. They then have the same disks and messages as in a run without the deletion:
-a restart of all routers during an outage, with at most one drained. There they must serve, so no rule is both safe and available.
+a restart of all routers during an outage, with at most one drained. There they serve, because resumes must survive such an outage; a rule that refused would be safe, but not available.
 
 That proof does not cover [two old disks with a running ledger](reads-4-two-old-disks.md).
 

@@ -18,3 +18,6 @@ it, two sides of a partition would send a worker to each other for ever.
 
 **Cost.** A router that returns gets workers that have finished those jobs, or others than its own. A drain can still send a worker back
 behind the cut link, once for each drained router; the tester saw a stall of 12 s from that.
+
+An independent tester of this fix (a model) measured the delay as reads-5. After a rolling restart with answers of 50 to 150 s, all 24
+workers stayed on one router for over 50 s, and even shares took 177 s instead of 26 s. With short answers they took 24 s. No stream failed.
