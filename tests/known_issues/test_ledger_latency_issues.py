@@ -78,3 +78,11 @@ def test_links_3_etcd_leadership_moves_to_a_link_that_is_three_times_faster(run_
         assert run_watchdog({PRIMARY: 0.6, THIRD_NODE: 0.12}, 10, etcd_leader=PRIMARY).transfer_targets
 
     assert run_watchdog({PRIMARY: 0.6, THIRD_NODE: 0.18}, 10, etcd_leader=PRIMARY).transfer_targets
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="links-4: a standby with only slow links revokes nothing")
+def test_links_4_stalled_primary_is_replaced_although_all_links_are_slow(run_watchdog):  # noqa: F811
+    with check_setup():
+        assert run_watchdog({PRIMARY: 0.25, THIRD_NODE: 0.25}, 60, is_committing=False).revoke_lock.called
+
+    assert run_watchdog({PRIMARY: 0.34, THIRD_NODE: 0.34}, 60, is_committing=False).revoke_lock.called
