@@ -32,6 +32,7 @@ committed entry. No election within the assumptions chooses such a log, so stopp
 |---|---|
 | Does not campaign, and steps down | It could only start a second history. |
 | Does not finish its recovery | A former leader that was only paused needs no election, and would count it. |
+| Reports as recovering, even after its recovery | A leader without the ledger [would count it](bugs/generations-1-obsolete-members-count.md). |
 | Still votes | The proposer may have died after the commit. The only other holder of the proposal then needs this vote. |
 | Delays readiness and a drain for 10 s only | Every member that was replaced while it was down is in this state for a moment. |
 

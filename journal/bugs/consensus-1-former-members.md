@@ -36,7 +36,7 @@ least one round trip to the ledger, or 1.5 s during its outage.
 
 Restored members still continue in these cases:
 
-- The ledger does not answer them within 1.5 s. A later answer stops their leader.
+- The ledger does not answer two of them within 1.5 s. A later answer stops [each member that gets it](generations-1-obsolete-members-count.md).
 - No later member has reached the ledger since the replacement, or a restore has lost the record, and all their streams are unsettled.
 - Meanwhile they have changed their members as often as the true ones. If they did so more often, the ledger stops the true ones.
 

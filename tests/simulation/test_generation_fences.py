@@ -2,7 +2,8 @@
 
 import pytest
 
-from nobleflow.journal.messages import Append
+from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.messages import Append, EntryKind
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
 from nobleflow.protocol.identifiers import parse_receipt
@@ -126,6 +127,52 @@ def test_restored_leader_waits_for_the_ledger_after_its_followers_have_timed_out
     assert get_commit_indexes(cluster, former_members) == [0, 0, 0]
 
 
+def restore_members_with_late_answers(ledger, leader_index):
+    """Return the former members after their recovery. The ledger then answers all but their leader."""
+    cluster = ConfigurationCluster()
+    former_members, members = cluster.nodes[:3], cluster.nodes[3:6]
+    backups = [node.disk.copy() for node in former_members]
+    cluster.replace_all_members()
+    cluster.partition(former_members, members)
+    cluster.checks_agreement = False
+    ledger.pending_calls = []
+    for node, backup in zip(former_members, backups, strict=True):
+        node.start(backup)
+    cluster.advance_time(3)
+    leader = former_members[leader_index]
+    if not leader.journal.is_leading(cluster.segment_id):
+        cluster.get_replica(leader).election.start_campaign()
+    cluster.wait_for_leader(cluster.segment_id, [leader])
+    cluster.advance_time(2)
+    fence = cluster.get_replica(leader).generation_fence
+    ledger.pending_calls = [call for call in ledger.pending_calls if call[1].func.__self__ is not fence]
+    ledger.answer_pending_calls()
+    assert [cluster.get_replica(node).lacks_generation() for node in former_members] == [
+        node is not leader for node in former_members
+    ]
+    return cluster, leader
+
+
+@pytest.mark.parametrize("leader_index", [0, 2])
+def test_recovered_members_that_lack_the_generation_count_toward_no_commit(ledger, leader_index):
+    cluster, leader = restore_members_with_late_answers(ledger, leader_index)
+    replica = cluster.get_replica(leader)
+    commit_index = replica.commit_index
+
+    replica.leadership.append_entry(EntryKind.NO_OP)
+    cluster.advance_time(10)
+
+    assert replica.commit_index == commit_index
+
+
+def test_members_that_lack_the_generation_cannot_be_retained(ledger):
+    """A proposal of the obsolete leader would otherwise pass for the one that their logs lack."""
+    cluster, leader = restore_members_with_late_answers(ledger, 0)
+    cluster.advance_time(0.5)
+
+    assert not leader.journal.list_retainable_voters(cluster.segment_id)
+
+
 def test_late_answer_stops_restored_former_members():
     cluster, client, former_members = restore_former_members(is_stream_finished=False)
     cluster.ledger.outage_started_at = cluster.events.now
@@ -191,6 +238,25 @@ def test_recorded_generation_is_completed_after_its_proposer_is_cut_off(ledger, 
         replica.log.write_incarnations((1, 0, 0))  # As after a restart of `a`, which makes both ask the ledger.
         replica.generation_fence.submit_generation(replica.log)
     assert [cluster.get_replica(node).lacks_generation() for node in (holder, other)] == [False, True]
+
+    cluster.assert_progress(b, d)
+
+
+def test_leader_with_the_proposal_counts_a_follower_that_lagged_by_many_send_windows(ledger):
+    cluster = ConfigurationCluster()
+    a, b, c, d, *_ = cluster.nodes
+    cluster.isolate(c)
+    for index in range(12):
+        cluster.commit_entry(cluster.segment_id, bytes([index]) * (JournalConfig().journal_window_bytes // 4))
+    cluster.is_dropped = lambda packet: packet.sender is a and cluster.get_generation(a) > 0
+    cluster.propose_configuration(a, b, d)
+    cluster.run_until(lambda: ledger.state.fences)
+    replica = cluster.get_replica(c)
+    replica.log.write_incarnations((1, 0, 0))  # As after a restart of `a`, which makes it ask the ledger.
+    replica.generation_fence.submit_generation(replica.log)
+    assert replica.lacks_generation() and cluster.get_generation(b) == 0
+
+    cluster.isolate(a)
 
     cluster.assert_progress(b, d)
 

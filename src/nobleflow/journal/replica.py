@@ -145,6 +145,8 @@ class Replica:
         state = self.leader_id, self.log.term, self.commit_index, self._serving_count
         if state != (leader_id, term, commit_index, len(self.peer_ids) + 1) or self.has_resigned or not self.is_idle():
             return False
+        if not self._is_generation_accepted():
+            return False
         self._leader_heard_at = self.context.clock.now
         self.election.reset_timer()
         return True
@@ -515,7 +517,7 @@ class Replica:
             *self._get_status(),
             matched_index=self._matched_index,
             durable_index=durable_index,
-            is_serving=self.is_serving(),
+            is_serving=self.is_serving() and self._is_generation_accepted(),
             is_congested=self._is_congested(),
             has_resigned=self.has_resigned,
             can_write=self.context.storage.can_write_log(),
@@ -534,8 +536,9 @@ class Replica:
         return waiting_bytes > self.context.config.journal_buffer_bytes
 
     def _get_status(self) -> tuple[bool, bool, bool]:
-        """Return the fields of `AppendReply`."""
-        return self.is_recovering(), self.has_adopted_term(), self.context.storage.is_healthy()
+        """Return the fields of `AppendReply`. With `is_recovering`, the leader sends entries but counts none."""
+        is_recovering = self.is_recovering() or not self._is_generation_accepted()
+        return is_recovering, self.has_adopted_term(), self.context.storage.is_healthy()
 
     def _answer_term_query(self, sender: ProcessId, query: TermQuery) -> None:
         if self.leadership is not None:

@@ -35,7 +35,10 @@ def build_update(
     end: StreamEnd | None,
 ) -> ReaderUpdate | Refusal:
     # A deposed leader may lack tokens that the client has, so an open stream refuses only an impossible offset.
-    offset_limit = end.token_count if end and not request.is_buffered else info.max_tokens
+    offset_limit = info.max_tokens
+    # The copy that ended a stream as `journal_lost` may lack them too.
+    if end and end.reason != "journal_lost" and not request.is_buffered:
+        offset_limit = end.token_count
     if request.next_offset > offset_limit:
         message = f"after={request.next_offset - 1} must be less than the stream's {offset_limit} tokens"
         return Refusal(request.reader_id, "invalid", message)

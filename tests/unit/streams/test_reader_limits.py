@@ -4,6 +4,7 @@ from random import Random
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.lease_grants import GrantTable
@@ -142,3 +143,21 @@ def test_reconnected_reader_and_other_wallet_do_not_wait_for_a_flood_of_rereads(
     while not other_sink.outcomes:
         process.run_tick()
     assert sum(bool(sink.outcomes) for sink in flood_sinks) < 30
+
+
+@pytest.mark.parametrize(
+    ("reason", "next_offset", "is_refused"),
+    [("journal_lost", 11, False), ("journal_lost", 100, False), ("journal_lost", 101, True), ("stop", 11, True)],
+)
+def test_offset_beyond_the_end_is_valid_only_if_tokens_may_be_lost(reason, next_offset, is_refused) -> None:
+    receipt, end = build_receipt(SEGMENT_ID, 0, "alice"), StreamEnd(reason, 10, 1)
+    info = StreamInfo(receipt, "alice", "model", 0, 100, False, (), b"")
+    request = Subscribe(receipt, 1, "alice", next_offset, needs_info=True, is_paused=False)
+    tokens = TokenView(VOCABULARY.digest, np.arange(end.token_count, dtype=np.uint32), ())
+
+    update = build_update(request, info, STORE, tokens, VOCABULARY, end)
+
+    if is_refused:
+        assert update.code == "invalid"
+    else:
+        assert update == ReaderUpdate(1, info, None, end.token_count, end)
