@@ -34,8 +34,8 @@ peers.
 ## What remains
 On a full disk, a log file stays while an open segment needs it. The process leaves such segments after 5 s, or after 30 s
 with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum.
-The log of a closed segment stays until [all other holders](serving-3-two-released-logs.md), on at least two routers, have stored its
-archive. A former member never does.
+The log of a closed segment stays until both other voters have stored its archive, and
+[for good](logs-1-released-log-of-two-voters.md) if it has changed a member.
 
 Releasing that log after 25 s was tried in the simulator. It removes the prompt, and loses confirmed data: an entry commits
 while the third member is down, the full member restarts, the leader loses its disk, and the third returns. No member then has

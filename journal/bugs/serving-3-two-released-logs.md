@@ -10,6 +10,7 @@ deletion was exposed. A and D counted as two other routers, so B and C both rele
 needed kept a prefix, so both were old disks, and a recovery does not ask D.
 
 **Fix.** Every other holder must have the archive. The holders include all voters, so at most one voter releases its log.
+That was not enough with two voters, and [logs-1](logs-1-released-log-of-two-voters.md) has the present rule.
 
 **Rejected option.** Requiring only the closing configuration's voters would also release a segment that has a former member. But
 a member that learns of the close from a notice does not know them.

@@ -212,6 +212,25 @@ def test_two_full_members_keep_their_logs_although_an_added_holder_has_the_archi
     assert all(has_log_payload(node, b"kept") for node in full_nodes)
 
 
+def test_full_member_of_two_voters_keeps_its_log_although_the_third_router_has_the_archive(monkeypatch):
+    cluster = JournalCluster()
+    leader, full, removed = cluster.nodes
+    segment_id = fill_segment(cluster, [b"kept"])
+    cluster.advance_time(2)
+    leader.journal.propose_configuration(segment_id, full.process_id, None)
+    cluster.advance_time(2)
+    with monkeypatch.context() as patch:  # The disk fills between the closing entry and the catalog.
+        patch.setattr(full.journal._store.writer, "start_write", lambda *_: None)
+        leader.journal.close_segment(segment_id)
+        cluster.advance_time(0.5)
+    full.disk.free_bytes = 0
+    leader.journal.add_holder(segment_id, removed.process_id)
+
+    cluster.advance_time(60)
+
+    assert removed.read_archive(segment_id) == [b"kept"] and has_log_payload(full, b"kept")
+
+
 def test_two_intact_holders_do_not_wait_for_a_replaced_one():
     cluster = JournalCluster(node_count=4)
     emptied, replaced, *intact_nodes = cluster.nodes

@@ -10,8 +10,9 @@ from nobleflow.journal.context import Context
 from nobleflow.journal.erasures import NO_ERASURES, Erasures, build_bitmap, has_bitmap_index
 from nobleflow.journal.messages import DeletionCheck, ItemsErased
 from nobleflow.journal.records import FILE_HEADER_BYTES
+from nobleflow.journal.terms import get_first_term
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers, is_same_router
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers, get_segment_members, is_same_router
 
 EXPIRY_CHECKS_PER_RETENTION = 20
 LOG_RELEASE_SECONDS = 20.0
@@ -100,17 +101,19 @@ class ItemEraser:
             self._context.send_message(holder_id, report)
 
     def _release_logs(self) -> None:
-        """Release each closed segment's log without a durable catalog, if all other holders have the archive.
+        """Release each closed segment's log without a durable catalog, if both other voters have the archive.
 
         Segments share log files, so the log of any of them can keep another's erased text on the disk. A released
-        log can leave a prefix, like an old disk, so no second member may release its log.
+        log can leave a prefix, like an old disk. That is safe only if the segment has always had the same three
+        voters, because a recovery then asks two that have its close marker.
         """
-        for segment_id in filter(self._store.is_releasing, self._store.catalog.markers):
-            peer_ids = self._archive_holder_ids.get(segment_id, set())
-            if count_routers(peer_ids) > 1 and peer_ids.issuperset(self._context.list_other_holders(segment_id)):
-                self._store.writer.release_log(segment_id)
-            else:
-                self._send_report(replace(self._build_report(segment_id), requests_reply=True))
+        for segment_id, marker in self._store.catalog.markers.items():
+            if self._store.is_releasing(segment_id) and marker.close_term < get_first_term(generation=1):
+                voter_ids = set(get_segment_members(segment_id)) - {self._context.member.process_id}
+                if voter_ids.issubset(self._archive_holder_ids.get(segment_id, ())):
+                    self._store.writer.release_log(segment_id)
+                else:
+                    self._send_report(replace(self._build_report(segment_id), requests_reply=True))
 
     def _expire_items(self, elapsed_seconds: float) -> None:
         catalog = self._store.catalog
