@@ -40,3 +40,6 @@ streams, which continue today. Counting the wait in `repairing_segment_count` ne
 
 Expected to fail, in `tests/known_issues/test_partition_issues.py`:
 `test_journal_2_crash_is_safe_once_two_restarted_routers_repair_no_segment`.
+
+The tester's script requires `repairing_segment_count` to be 0 as soon as both routers are ready. It is 1 for up to 0.1 s longer, so the
+script often ends in its set-up. With a wait for that count it passed 3 of 3 runs.

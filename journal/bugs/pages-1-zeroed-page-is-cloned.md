@@ -24,7 +24,8 @@ unchanged since a vacuum. A comparison with another copy must allow for its lag,
 
 **What remains.** The primary's own queries omit the rows until a clone or backup causes a switchover; PostgreSQL has no
 setting that makes this an error. The loss is still copied if new rows reuse the page first, if the index is rebuilt, or if
-all leaves that refer to the page change during a backup's checkpoint. A zeroed page of an index is copied too.
+all leaves that refer to the page change during a backup's checkpoint. A zeroed page of an index is copied too. See also
+[zeros-1](zeros-1-replication-copies-loss.md) and [interruptions-3](interruptions-3-damaged-node-is-promoted.md).
 
 **Test.** `tests/integration/ledger/test_zeroed_pages.py`. `test_pages_1_query_of_a_zeroed_page_omits_no_rows` is expected
 to fail.

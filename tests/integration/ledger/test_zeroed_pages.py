@@ -79,6 +79,15 @@ async def test_backup_with_a_zeroed_page_that_held_rows_is_refused(server, block
         await server.create_backup()
 
 
+async def test_check_for_zeroed_pages_ignores_the_operators_psqlrc(server, tmp_path, monkeypatch):
+    (tmp_path / "psqlrc").write_text("\\x on\n")
+    monkeypatch.setenv("PSQLRC", str(tmp_path / "psqlrc"))
+    await server.write_zeroed_page(0)
+
+    with pytest.raises(clone.DamagedPageError):
+        await server.create_backup()
+
+
 async def test_reindex_accepts_the_loss_of_a_zeroed_page(tmp_path, allocate_port):
     async with run_server(tmp_path, allocate_port()) as server:
         await server.write_zeroed_page(0)

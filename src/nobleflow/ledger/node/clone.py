@@ -69,7 +69,7 @@ class BackupSource:
     """It includes the connection, in which libpq waits for every silent address before the primary's."""
 
     def run_query(self, query: str, dsn_parameter: str) -> str:
-        options = ["--no-align", "--tuples-only", f"--command={query}", f"{self.dsn}&{dsn_parameter}"]
+        options = ["--no-psqlrc", "--no-align", "--tuples-only", f"--command={query}", f"{self.dsn}&{dsn_parameter}"]
         command: list[str | Path] = [self.binary_directory / "psql", *options]
         return subprocess.check_output(command, timeout=self.query_timeout_seconds, text=True)
 

@@ -186,7 +186,14 @@ class LocalDatabase:
     async def _identify_system(self) -> str:
         """Retry briefly: the postmaster starts to accept connections shortly after recovery has become consistent."""
         dsn = build_dsn([self._config.member], self._tls, REPLICATION_USER, replication="true")
-        command: Command = [self._binaries / "psql", "--no-align", "--tuples-only", "--command=IDENTIFY_SYSTEM", dsn]
+        command: Command = [
+            self._binaries / "psql",
+            "--no-psqlrc",
+            "--no-align",
+            "--tuples-only",
+            "--command=IDENTIFY_SYSTEM",
+            dsn,
+        ]
         for _ in range(_CONNECT_ATTEMPT_COUNT - 1):
             try:
                 return await self._launcher.run_tool(command)
