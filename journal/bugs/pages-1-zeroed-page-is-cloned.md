@@ -32,3 +32,6 @@ to fail.
 
 **Cost.** A clone reads its files once more, and the primary key of each table that has a page of zeros. If every copy has
 lost the page, clones fail until a restore or a `REINDEX`.
+
+An independent tester (a model) measured 1.1 s of CPU for each GiB, and 1.4 s more for tables with zeroed pages. The clone receives no WAL
+meanwhile. By extrapolation that is 16 minutes for a week of the peak's receipts, which may need a larger `wal_keep_size`.

@@ -11,3 +11,6 @@
 **Test.** `test_check_for_zeroed_pages_ignores_the_operators_psqlrc`.
 
 **Cost.** None.
+
+The tester's script passes on a healthy ledger. With `--zero` its first backup is now refused, but it still exits with 1, because it expects
+a refusal from the intact successor too.
