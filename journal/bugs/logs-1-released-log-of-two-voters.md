@@ -18,3 +18,7 @@ archive, whereas safety depends on whom a recovery asks.
 **Test.** `test_full_member_of_two_voters_keeps_its_log_although_the_third_router_has_the_archive`.
 
 **Cost.** A closed segment that has changed a member keeps its log file on a full disk ([operations-11](operations-11-full-disk-keeps-text.md)).
+
+**Leads of the same tester, from the code and not reproduced.** A closing entry behind a pending configuration has a term of generation 0,
+but commits in generation 1. And a replaced member on a full disk releases its log without a durable departure; two such prefixes, an empty
+disk and no ledger might give consensus-1 without a backup.
