@@ -9,6 +9,7 @@ from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork
 from nobleflow.cluster.reachability import Probe
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import build_process_id
+from nobleflow.router.peer_calls import PeerCall
 from nobleflow.router.peer_frames import CoreBatch, decode_peer_frame
 from tests.later_release import UNKNOWN_FRAME, encode_extended_frame
 from tests.support import wait_until
@@ -44,7 +45,7 @@ class LaterProcess:
     def receive_frame(self, sender, payload):
         if isinstance(frame := decode_peer_frame(payload), CoreBatch):
             self.messages += frame.messages
-        else:
+        elif not isinstance(frame, PeerCall):  # A router asks its peers for revocations while the ledger is slow.
             self.membership.receive_message(sender, frame)
 
     def count_serving_peers(self):

@@ -41,6 +41,11 @@ class _NativeAttempt(ABC, Generic[ValueT]):
         self._router_url = router_url
         self._response: aiohttp.ClientResponse | None = None
 
+    @property
+    def is_rejected(self) -> bool:
+        """The response said that the router is overloaded or unavailable, so it had no receipt."""
+        return self._response is not None and self._response.status in (429, 503)
+
     async def read(self) -> ValueT:
         response = self._response or await self._send_request()
         async with asyncio.timeout(self._request.read_timeout_seconds):

@@ -6,7 +6,7 @@ from functools import partial
 
 import aiohttp
 
-from nobleflow.client.attempts import Request, fetch_document
+from nobleflow.client.attempts import EventAttempt, Request, fetch_document
 from nobleflow.client.errors import NobleflowError
 from nobleflow.client.failover import RouterPool
 
@@ -18,19 +18,19 @@ _EXIT_TIMEOUT_SECONDS = 1.0
 class CloseReports:
     def __init__(self, session: aiohttp.ClientSession, pool: RouterPool) -> None:
         self._fetch_document = partial(fetch_document, session, pool)
-        self.unanswered_keys: set[str] = set()
-        """The generated idempotency keys that were sent, and got neither a receipt nor a refusal."""
+        self.attempts_by_key: dict[str, list[EventAttempt]] = {}
+        """For the generated idempotency keys that were sent, and got neither a receipt nor a final refusal."""
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start_report(self, key: str) -> None:
-        if key in self.unanswered_keys:
-            self.unanswered_keys.remove(key)
+        """A report costs a lookup in the ledger, whose overload may be what has rejected all attempts."""
+        if not all(attempt.is_rejected for attempt in self.attempts_by_key.pop(key, ())):
             task = asyncio.create_task(self._send_report(key))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
 
     async def finish_reports(self) -> None:
-        for key in list(self.unanswered_keys):
+        for key in list(self.attempts_by_key):
             self.start_report(key)
         if self._tasks:
             with contextlib.suppress(TimeoutError):

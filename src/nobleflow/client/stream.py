@@ -197,7 +197,7 @@ class AsyncStream:
 
     def _record_answer(self) -> None:
         if self._close_reports:
-            self._close_reports.unanswered_keys.discard(self._idempotency_key)
+            self._close_reports.attempts_by_key.pop(self._idempotency_key, None)
 
     def _create_attempt(self, router_url: str) -> EventAttempt:
         idle_seconds = self._pool.idle_timeout_seconds
@@ -206,15 +206,16 @@ class AsyncStream:
             headers = {"Idempotency-Key": self._idempotency_key, "Content-Type": "application/json"}
             if self._attempt_indexes:
                 headers["Nobleflow-Attempt"] = str(next(self._attempt_indexes))
-            if self._close_reports:
-                self._close_reports.unanswered_keys.add(self._idempotency_key)
             timeout_seconds = self._failover.response_timeout_seconds
             request = Request("POST", "/v1/streams", self._request_body, headers, timeout_seconds, idle_seconds)
         else:
             query = f"?after={self._received_count - 1}" if self._received_count else ""
             path = f"/v1/streams/{quote(self.receipt, safe='')}{query}"
             request = Request("GET", path, response_timeout_seconds=idle_seconds, read_timeout_seconds=idle_seconds)
-        return EventAttempt(self._session, request, router_url)
+        attempt = EventAttempt(self._session, request, router_url)
+        if self._close_reports and self.receipt is None:
+            self._close_reports.attempts_by_key.setdefault(self._idempotency_key, []).append(attempt)
+        return attempt
 
     def _handle_event(self, name: bytes, data: bytes) -> Tokens | None:
         match name:

@@ -211,6 +211,17 @@ async def test_native_stream_reports_its_close_although_its_read_was_just_cancel
         assert await wait_until(lambda: router.reports) == [(CLOSE_PATH, get_first_key(router))]
 
 
+@pytest.mark.parametrize(("first_status", "report_count"), [(503, 0), (429, 0), (502, 1)])
+async def test_native_stream_is_not_reported_if_every_attempt_was_rejected(first_status, report_count):
+    async with serve_responses([encode_response(first_status), encode_response(503)]) as router:
+        async with AsyncClient(router.url, API_KEY, hedge_after_seconds=None, retry_timeout_seconds=0.1) as client:
+            async with client.create_stream(**REQUEST, max_tokens=10) as stream:
+                with pytest.raises(NobleflowError):
+                    await stream.read_text()
+            await wait_until(lambda: len(router.reports) >= report_count)
+        assert len(router.reports) == report_count
+
+
 async def test_native_stream_disconnects_before_it_reports_its_close(monkeypatch):
     async def close_attempt(attempt):
         await close_connection(attempt)
