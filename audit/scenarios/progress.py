@@ -224,6 +224,10 @@ async def check_removed_router_joins_no_segment(testbed: ClusterTestbed) -> None
             testbed.expect(f"{node.node_id} is a member", node.node_id in member_ids, member_ids=member_ids)
         await node.start()
         await testbed.cluster.wait_for_recovery([node], 30)
+        # `/readyz` can pass before the router has heard of the segments that opened without it.
+        async with asyncio.timeout(30):
+            while await testbed.cluster.find_segment_problems():
+                await asyncio.sleep(0.1)
 
 
 async def check_only_copy_is_briefly_unreadable(testbed: ClusterTestbed) -> None:
