@@ -9,7 +9,8 @@ cores, which was wrong. Counted by kind, 138 and 140 of about 400 operations wer
 gave up after only 503s was reported too, and each report costs a lookup.
 
 **Fix.** A request is not reported if every attempt got 429 or 503, because no receipt was then in flight. The useful share rose from 66 and
-71% to 95, 96 and 99%. The test is unchanged.
+71% to 95, 96 and 99%. The test is unchanged. That rule was too wide, and
+[rejections-2](rejections-2-unavailable-request-is-accepted.md) has the present one.
 
 **Rejected option.** Routers could refuse reports while the ledger's window is full. But a client that closes 200 streams fills it too.
 

@@ -4,9 +4,9 @@
 
 **How it showed.** The mock process raised `AttributeError` for a `PeerCall`, which aborted its links.
 
-**Cause.** It passed every frame but a `CoreBatch` to its membership. A router sends such calls while the ledger does not answer it, as at a
-start on a busy machine.
+**Cause.** It passed every frame but a `CoreBatch` to its membership. Routers poll their peers with such calls every 0.25 s, so the test passed only if it ended first.
 
-**Fix.** The mock ignores them. The assertions are unchanged, and the product did not change.
+**Fix.** The mock ignores them. The assertions are unchanged, and the product did not change. An independent tester (a model)
+confirmed both, with two mutants.
 
 **Cost.** None.

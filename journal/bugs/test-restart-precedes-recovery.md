@@ -10,5 +10,6 @@ runbook waits for `status`. So two members of such a segment were out at once. I
 leader as failing for 3 s, and so had no follower for a new segment.
 
 **Fix.** The scenario also waits until `status` reports no degraded segment. Its faults and expectations are unchanged, and so is the product.
+An independent tester (a model) confirmed that it still catches its bug.
 
 **Cost.** None. After such a double fault, a router can still refuse new requests with 503 for 3 s, which clients retry elsewhere.

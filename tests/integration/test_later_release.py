@@ -45,7 +45,7 @@ class LaterProcess:
     def receive_frame(self, sender, payload):
         if isinstance(frame := decode_peer_frame(payload), CoreBatch):
             self.messages += frame.messages
-        elif not isinstance(frame, PeerCall):  # A router asks its peers for revocations while the ledger is slow.
+        elif not isinstance(frame, PeerCall):  # Routers also poll their peers, as for renewed credentials.
             self.membership.receive_message(sender, frame)
 
     def count_serving_peers(self):

@@ -15,6 +15,7 @@ from nobleflow.client.events import EventParser
 from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader, ValueT
 from nobleflow.protocol.client_api import ErrorDocument
+from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE
 
 ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
 """What one attempt can raise; OSError includes TimeoutError. `handle_failure` decides what is final."""
@@ -40,17 +41,16 @@ class _NativeAttempt(ABC, Generic[ValueT]):
         self._request = request
         self._router_url = router_url
         self._response: aiohttp.ClientResponse | None = None
-
-    @property
-    def is_rejected(self) -> bool:
-        """The response said that the router is overloaded or unavailable, so it had no receipt."""
-        return self._response is not None and self._response.status in (429, 503)
+        self.is_rejected = False
+        """The router shed the request. After any other 503, its stream may still be accepted."""
 
     async def read(self) -> ValueT:
         response = self._response or await self._send_request()
         async with asyncio.timeout(self._request.read_timeout_seconds):
             if response.status not in self._SUCCESS_STATUSES:
-                raise _parse_error(response.status, await response.read())
+                error = _parse_error(response.status, await response.read())
+                self.is_rejected = error.status == 429 or error.message == LEDGER_OVERLOAD_MESSAGE
+                raise error
             return await self._read_body(response)
 
     async def aclose(self) -> None:

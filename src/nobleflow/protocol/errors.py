@@ -17,6 +17,9 @@ ErrorCode = Literal[
     "unavailable",
 ]
 
+LEDGER_OVERLOAD_MESSAGE = "the ledger is overloaded"
+"""Of a request that was shed before any reservation. Clients compare it, because a repeat's code is `unavailable`."""
+
 
 class RequestError(Exception):
     """A refusal of one request. `unavailable` is retryable and never the end of a stream."""

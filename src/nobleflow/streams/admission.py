@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
 
-from nobleflow.protocol.errors import ErrorCode, RequestError
+from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, RequestError
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.expiring_set import ExpiringSet
@@ -305,7 +305,7 @@ class Admission:
     def _shed_request(self, request: NewStream, reader: Reader) -> None:
         """Without a lookup, only a request that cannot be a repeat may be told that it has no stream."""
         code: ErrorCode = "unavailable" if request.may_be_repeat else "overloaded"
-        self._fail_request(reader, RequestError(code, "the ledger is overloaded"))
+        self._fail_request(reader, RequestError(code, LEDGER_OVERLOAD_MESSAGE))
 
     def _receive_lookup(self, reader: Reader, handle_unknown_key: Callable[[], None], result: ReserveResult) -> None:
         self._lookup_count -= 1

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import json
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
@@ -12,6 +13,7 @@ from nobleflow.client import AsyncClient, NobleflowError
 from nobleflow.client import openai as transport
 from nobleflow.client.attempts import EventAttempt
 from nobleflow.client.close_reports import CloseReports
+from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE
 from tests.javascript import run_script
 from tests.support import wait_until
 from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
@@ -211,9 +213,22 @@ async def test_native_stream_reports_its_close_although_its_read_was_just_cancel
         assert await wait_until(lambda: router.reports) == [(CLOSE_PATH, get_first_key(router))]
 
 
-@pytest.mark.parametrize(("first_status", "report_count"), [(503, 0), (429, 0), (502, 1)])
-async def test_native_stream_is_not_reported_if_every_attempt_was_rejected(first_status, report_count):
-    async with serve_responses([encode_response(first_status), encode_response(503)]) as router:
+def encode_unavailable(message):
+    body = json.dumps({"error": {"code": "unavailable", "message": message}}).encode()
+    return b"HTTP/1.1 503 Status\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+
+
+@pytest.mark.parametrize(
+    ("first_response", "report_count"),
+    [
+        pytest.param(encode_unavailable(LEDGER_OVERLOAD_MESSAGE), 0, id="shed"),
+        pytest.param(encode_response(429), 0, id="overloaded"),
+        pytest.param(encode_unavailable("no quorum"), 1, id="unavailable"),
+        pytest.param(encode_response(502), 1, id="proxy_error"),
+    ],
+)
+async def test_native_stream_is_not_reported_if_every_attempt_was_rejected(first_response, report_count):
+    async with serve_responses([first_response, encode_unavailable(LEDGER_OVERLOAD_MESSAGE)]) as router:
         async with AsyncClient(router.url, API_KEY, hedge_after_seconds=None, retry_timeout_seconds=0.1) as client:
             async with client.create_stream(**REQUEST, max_tokens=10) as stream:
                 with pytest.raises(NobleflowError):
