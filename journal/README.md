@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 Figures are those of the time. The [manual](../README.md#documentation) describes the present.
 
 [`bugs/`](bugs) has one file for each bug: who found it, its cause, the fix, the failed attempts, the test and the cost.
-Those with `Status: open` are the README's [known issues](../README.md#known-issues).
+Those with `Status: open` are the [known issues](../docs/known-issues.md).
 
 | Streams and routers | |
 |---|---|
