@@ -17,8 +17,6 @@ class StreamAttributes(msgspec.Struct, omit_defaults=True):
     reasoning: ReasoningFormat | None = None
     has_instructions: bool = False
     """The prompt's first message holds `instructions`, which a later response does not inherit."""
-    received_at: float | None = None
-    """When a request with a derived key arrived, by the ledger's clock. It tells identical calls apart."""
 
 
 _decode = msgspec.msgpack.Decoder(StreamAttributes).decode
