@@ -162,6 +162,78 @@ def test_only_worker_continues_a_stream_that_had_no_reader_during_its_restart():
     assert settle_stream(cluster, client) == {worker.worker_id: 200}
 
 
+@pytest.mark.parametrize("down_seconds", [0.1, 3, 8])
+@pytest.mark.parametrize("router_index", [0, 1, 2])
+@pytest.mark.parametrize("fault", ["exit", "power_loss", "exit_with_its_router"])
+def test_only_worker_continues_its_stream_after_a_restart(fault, router_index, down_seconds):
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(router=cluster.routers[2])
+    client = start_stream(cluster)
+    if fault == "exit_with_its_router":
+        cluster.routers[2].kill()
+    worker.drop(is_silent=fault == "power_loss")
+    cluster.advance_time(down_seconds)
+    if fault == "exit_with_its_router" and router_index == 2:
+        cluster.routers[2].start()
+    worker.router_urls = [cluster.routers[router_index].url]
+    worker.start()
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 200}
+
+
+def test_only_worker_continues_its_stream_after_each_of_many_restarts():
+    cluster = SimulatedCluster().start(1)
+    [worker] = cluster.workers
+    client = start_stream(cluster)
+    for _ in range(6):
+        worker.restart()
+        token_count = len(client.token_ids) + 10
+        cluster.run_until(lambda token_count=token_count: len(client.token_ids) > token_count)
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 200}
+
+
+def test_other_free_worker_is_preferred_to_the_restarted_one():
+    cluster = SimulatedCluster().start()
+    first_worker = cluster.add_worker(router=cluster.routers[0])
+    client = start_stream(cluster)
+    other_worker = cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1)
+    first_worker.restart()
+
+    assert list(settle_stream(cluster, client)) == [other_worker.worker_id]
+
+
+def test_only_worker_that_keeps_losing_a_stream_before_a_token_does_not_prevent_its_interruption():
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(prefill_tokens_per_second=1000)
+    client = start_stream(cluster, prompt_length=2000)
+    deadline = cluster.events.now + 60
+    while not client.is_finished and cluster.events.now < deadline:
+        if client.receipt in worker.agent.jobs and worker.agent.jobs[client.receipt].epoch:
+            worker.restart()
+        cluster.advance_time(0.2)
+
+    assert client.end[0] == "no_replacement"
+
+
+@pytest.mark.parametrize(("crash_count", "expected_reason"), [(1, "stop"), (2, "no_replacement")])
+def test_stream_with_a_reader_returns_once_to_the_only_worker_whose_back_end_crashed(crash_count, expected_reason):
+    cluster = SimulatedCluster().start(1)
+    [worker] = cluster.workers
+    client = start_stream(cluster)
+    for _ in range(crash_count):
+        worker.agent.handle_harmful_job(worker.agent.jobs[client.receipt])
+        cluster.advance_time(0.2)
+        worker.restart()
+        token_count = len(client.token_ids)
+        cluster.run_until(lambda token_count=token_count: len(client.token_ids) > token_count or client.is_finished)
+
+    settle_stream(cluster, client)
+
+    assert client.end[0] == expected_reason
+
+
 @pytest.mark.parametrize(("crash_count", "expected_reason"), [(1, "stop"), (2, "no_replacement")])
 def test_stream_without_a_reader_returns_once_to_a_worker_whose_back_end_crashed(crash_count, expected_reason):
     cluster = SimulatedCluster().start(1)

@@ -84,9 +84,11 @@ class FailedAttempts:
         self.record_failure(worker_id)
         self._generator_failures.append(worker_id)
 
-    def record_harm(self, worker_id: str, offset: int) -> None:
+    def record_harm(self, worker_id: str, offset: int, *, is_excusable: bool) -> None:
         self.record_failure(worker_id)
         self.record_suspect(worker_id, "failed")
+        if is_excusable and self.excuse_harm(worker_id, offset):
+            return
         self.harmed_worker_ids[worker_id], self._harm_offset = None, offset
         self._excused_worker_ids.discard(worker_id)
 

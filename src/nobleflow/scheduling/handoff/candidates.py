@@ -23,6 +23,8 @@ from nobleflow.scheduling.workers.prompt_permits import PromptPermit, RequestPer
 MIN_GAIN_SECONDS = 0.03
 _MAX_DEMAND_FAILURES = 3
 """After this many failed workers the request may be at fault, so its search no longer limits admission."""
+_MAX_EPOCHS_WITHOUT_TOKEN = 3
+"""A worker that keeps accepting and losing a stream must not postpone its interruption forever."""
 
 
 @dataclass(slots=True)
@@ -48,6 +50,7 @@ class Candidates:
         "_has_worker_failure",
         "_permit",
         "_query",
+        "_retried_primary",
         "_searched_since",
         "_stream",
         "attempts",
@@ -63,6 +66,8 @@ class Candidates:
         self.attempts = FailedAttempts()
         self._query: SlotQuery | None = None
         self._searched_since = inf
+        self._retried_primary: JobProxy | None = None
+        """The failed primary whose worker may get the next epoch, because no other worker was free."""
         self._permit: PromptPermit | None = None
         """Set for a long prompt until a worker accepts it."""
         self._harm_report_deadlines: dict[str, float] = {}
@@ -133,7 +138,7 @@ class Candidates:
                 if job.decodes != decodes_early:
                     job.send_extend(now, decodes=decodes_early)
 
-    def record_failure(self, job: JobProxy, now: float) -> None:
+    def record_failure(self, job: JobProxy, now: float, *, has_written: bool = False) -> None:
         """`job` will produce no token. The request may be the cause of a refusal, so that starts no quarantine."""
         refusal = job.refusal
         job.mark_failure_recorded()
@@ -141,7 +146,7 @@ class Candidates:
         if job.report and refusal in ("invalid_prompt", "invalid_request"):
             self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count)
         elif refusal == "harmful":
-            self.attempts.record_harm(job.worker_id, self._stream.next_offset)
+            self.attempts.record_harm(job.worker_id, self._stream.next_offset, is_excusable=has_written)
         elif refusal == "failed":
             self.attempts.record_generator_failure(job.worker_id)
         elif refusal != "preempted":
@@ -166,6 +171,7 @@ class Candidates:
 
     def stop_all(self, now: float) -> None:
         self.cancel_search()
+        self._retried_primary = None
         for job in list(self.jobs):
             if job.is_unanswered(now):
                 self.record_failure(job, now)
@@ -180,6 +186,16 @@ class Candidates:
         if query != self._query or (self.is_search_exhausted(now) and self.attempts.clear_exclusions()):
             self._query, self._searched_since = query, now
             self._context.acquirer.start_acquisition(self.build_slot_request(query, primary), seeker, now)
+
+    def retry_primary(self, primary: JobProxy, now: float) -> None:
+        """`primary` has failed. Nobody has replaced its worker, which may have restarted, so it is the last resort."""
+        if primary is self._retried_primary or primary.condition == "invalid" or not self.is_search_exhausted(now):
+            return
+        epochs = [(entry.worker_id, entry.start_offset) for entry in self._stream.assignments]
+        if epochs.count((primary.worker_id, self._stream.next_offset)) < _MAX_EPOCHS_WITHOUT_TOKEN:
+            self._retried_primary = primary
+            self.attempts.clear_exclusions()
+            self.cancel_search()
 
     def cancel_search(self) -> None:
         if self._query is not None:
@@ -227,6 +243,8 @@ class Candidates:
                 query = SlotQuery(Priority.HANDOFF, offer.first_token_seconds - MIN_GAIN_SECONDS)
                 context.acquirer.request_quicker_slots(self.build_slot_request(query, primary))
         self.cancel_search()
+        if primary and primary.worker_id == offer.worker_id:
+            primary.assume_loss()  # A registry offers no worker that has a job of this stream.
         self.jobs.append(JobProxy.from_offer(context.outbox, self._stream, registry_id, offer, now))
 
     def exchange_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> bool:
@@ -251,8 +269,8 @@ class Candidates:
         return [replaced.worker_id for replaced, successor in pairs if successor.worker_id != replaced.worker_id]
 
     def _list_excluded_worker_ids(self, primary: JobProxy | None) -> tuple[str, ...]:
-        """A replaced worker must earn nothing, so it never returns. A preempted one is not replaced yet."""
+        """A replaced worker must earn nothing, so it never returns. The last one is not replaced yet."""
         worker_ids = self._list_replaced_worker_ids()
-        if primary and primary.refusal != "preempted":
+        if primary and primary.refusal != "preempted" and primary is not self._retried_primary:
             worker_ids.append(primary.worker_id)
         return *worker_ids, *self.attempts.excluded_worker_ids, *(job.worker_id for job in self.jobs)

@@ -227,6 +227,9 @@ class JobProxy:
     def assume_preemption(self) -> None:
         self.refusal = "preempted"
 
+    def assume_loss(self) -> None:
+        self.refusal = self.refusal or "unknown_job"
+
     def mark_failure_recorded(self) -> None:
         self.is_failure_recorded = True
 

@@ -379,6 +379,8 @@ class Handoff:
             return self._promote_candidate(successor, state, now)
         if end := self._find_agreed_end(state, now):
             return end
+        if self._primary and state is State.FAILED:
+            candidates.retry_primary(self._primary, now)
         if query := self._build_query(state, priority, now):
             candidates.search_slot(seeker, query, self._primary, now)
         else:
@@ -462,7 +464,7 @@ class Handoff:
             primary.assume_preemption()  # The only report of that may have been lost, or gone to an earlier leader.
         if primary and state in (State.BLOCKED, State.FAILED) and not primary.is_failure_recorded:
             if not primary.has_written or primary.refusal == "harmful":
-                self._candidates.record_failure(primary, now)
+                self._candidates.record_failure(primary, now, has_written=primary.has_written)
             elif primary.refusal == "failed":
                 primary.mark_failure_recorded()
                 self._candidates.attempts.record_suspect(primary.worker_id, "failed")
