@@ -253,7 +253,7 @@ class TimingChecker:
         self.require("needless_interruption", not idle_workers, not reachable_workers, receipt, **evidence)
 
     def check_preemptions(self, request: Request, final: FinalStream) -> None:
-        """The cause `preempted` lets a worker continue and be paid for both epochs, so it must be true."""
+        """The cause `preempted` exempts a handoff from `check_reattachment`, so it must be true."""
         for assignment in final.details["assignments"]:
             if assignment["cause"] != "preempted":
                 continue

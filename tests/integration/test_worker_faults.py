@@ -48,6 +48,23 @@ async def test_stream_continues_when_the_worker_process_gets_a_signal(
     assert stream.failures == []
 
 
+async def test_only_worker_continues_its_stream_after_a_restart(probe: Probe) -> None:
+    worker = await probe.cluster.add_worker([0])
+    stream = await probe.start_stream(ENDLESS)
+
+    await probe.cluster.kill([worker])
+    await probe.cluster.restart(worker)
+
+    async def has_second_epoch() -> bool:
+        return len(await probe.list_assignments(stream)) == 2
+
+    await wait_until(has_second_epoch)
+    await stream.wait_for_new_tokens()
+    token_count = (await probe.cancel_stream(stream))["token_count"]
+    await probe.verify_streams(stream)
+    assert await probe.get_earnings(worker.node_id) == [token_count]
+
+
 @pytest.mark.parametrize("fault", ["close", "reset", "silence", "hang", "notice"])
 async def test_stream_continues_when_the_worker_fails(probe: Probe, fault: str) -> None:
     worker = await probe.add_scripted_worker()

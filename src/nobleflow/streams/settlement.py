@@ -33,7 +33,7 @@ def _get_status(worker_id: str, epoch: int, outcome: StreamSummary | RequestErro
         if outcome.code == "unavailable":
             return "pending", 0
         return "expired" if outcome.code == "expired" else "fenced", 0
-    # A preempted worker that is chosen again has not been replaced, so its earlier epochs are paid too.
+    # A worker that continues its own stream has not been replaced, so its earlier epochs are paid too.
     holder_ids = {entry.worker_id for entry in outcome.assignments if entry.epoch >= epoch > 0}
     if outcome.end is None:
         return "fenced" if epoch < len(outcome.assignments) and holder_ids != {worker_id} else "pending", 0

@@ -258,6 +258,7 @@ LEGAL_CHANGES = {
     ),
     "unused standby": lambda h: h.records.append(build_job("old", 0, 3, ANSWER[:5], [])),
     "preempted worker that is paid for both epochs": lambda h: h.reassign_same_worker("preempted"),
+    "restarted worker that is paid for both epochs": lambda h: h.reassign_same_worker("lost"),
     "preempted worker after the admin view expired": lambda h: (
         h.reassign_same_worker("preempted"),
         update(h.read, stream_status=410, stream_view=None),
@@ -396,7 +397,7 @@ ILLEGAL_CHANGES = [
     ("wrong_assignment", lambda h: h.assignments.pop()),
     ("wrong_payment", lambda h: update(h.receipt, paid_worker_id="old")),
     ("wrong_payment", lambda h: h.settle(10, "new", 10)),
-    ("wrong_payment", lambda h: h.reassign_same_worker("silent")),
+    ("wrong_payment", lambda h: (h.reassign_same_worker("lost"), h.settle(10, "new", 6))),
     ("wrong_payment", lambda h: (h.interrupt(15), h.settle(10, "new", 6))),
     ("wrong_claim_result", lambda h: update(h.old_claim, status="paid", amount=4)),
     ("wrong_claim_result", lambda h: update(h.new_claim, status="fenced", amount=0)),

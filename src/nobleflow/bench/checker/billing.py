@@ -57,13 +57,9 @@ def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView
     has_epoch_list = stream.read is not None and stream.read.stream_view is not None
     if not has_epoch_list and end.reason != "stop" and view and view.paid_worker_id != last_epoch.worker_id:
         return Settlement(end.token_count, None, 0)
-    # A worker that was preempted and then chosen again was not replaced.
+    # A worker is replaced only when another continues.
     first_own_epoch = last_epoch
-    while (
-        replaced_epochs
-        and replaced_epochs[-1].worker_id == last_epoch.worker_id
-        and first_own_epoch.cause in ("preempted", None)
-    ):
+    while replaced_epochs and replaced_epochs[-1].worker_id == last_epoch.worker_id:
         first_own_epoch = replaced_epochs.pop()
     if any(epoch.worker_id == last_epoch.worker_id for epoch in replaced_epochs):
         return Settlement(end.token_count, None, 0)
