@@ -127,6 +127,9 @@ class Node:
     def fetch_deletions(self, segment_id: bytes, callback: object) -> None:
         """There is no ledger, so `callback` never runs."""
 
+    def record_deletion(self, segment_id: bytes, item_index: int) -> None:
+        raise AssertionError("no list of deletions has been fetched")
+
     def fetch_dependencies(self) -> int:
         return 0
 

@@ -99,6 +99,12 @@ class Membership(MemberView):
         self._set_alive(process_ids, False)
         for process_id in process_ids:
             self._table.retire_process(process_id, self._clock.monotonic() - 2 * FAILURE_TIMEOUT_SECONDS)
+        if self._forgotten_addresses.pop(router_id, None):
+            self._save_members()
+
+    def list_forgotten_routers(self) -> list[str]:
+        """Return the routers that have been silent for `retention_seconds`, and that no operator has retired."""
+        return list(self._forgotten_addresses)
 
     def get_own_record(self) -> MemberRecord:
         return MemberRecord(self._info, self._build_heartbeats([self._info.process_id]))

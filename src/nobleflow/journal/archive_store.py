@@ -6,7 +6,7 @@ from nobleflow.journal.archive import ARCHIVE_SUFFIX, Archive, ItemRange
 from nobleflow.journal.archive_writer import ArchiveWriter
 from nobleflow.journal.catalog import Catalog, CloseMarker
 from nobleflow.journal.context import Context
-from nobleflow.journal.erasures import NO_ERASURES, CopyTrust, Erasures, has_bitmap_index
+from nobleflow.journal.erasures import NO_ERASURES, Erasures, has_bitmap_index
 from nobleflow.journal.interface import ItemState, LogPosition, SegmentPhase
 from nobleflow.journal.messages import SegmentClosed, SegmentDeleted
 from nobleflow.journal.snapshot import SNAPSHOT_SUFFIX, Snapshot, get_snapshot_name
@@ -27,8 +27,6 @@ class ArchiveStore:
         """The segments whose archives have missing items, each with the peers that could not supply any."""
         self.outdated_snapshot_ids: set[SegmentId] = set()
         """The open segments that need a new snapshot even if their logs do not grow."""
-        self.initial_trust: CopyTrust = "new"
-        """Of a copy that this boot lacks or takes from a peer."""
         self.writer = ArchiveWriter(context.storage, catalog, write_ahead_log)
         self._context = context
         self._write_ahead_log = write_ahead_log
@@ -43,8 +41,6 @@ class ArchiveStore:
 
     def load_archives(self, files: dict[str, int], snapshots: list[Snapshot]) -> None:
         """Adopt the archives of the closed segments and of `snapshots`. The others are rebuilt from their logs."""
-        if not files or (self._context.storage.corruption_count and self.catalog == Catalog()):
-            self.initial_trust = "lost"
         for segment_id, marker in self.catalog.markers.items():
             archive, location = self.get_archive(segment_id), marker.index_location
             if location is not None:
@@ -142,12 +138,6 @@ class ArchiveStore:
             if (archive := self.archives.get(segment_id)) is not None:
                 archive.erase_items(erasures.list_indexes())
                 self._check_fetch(segment_id)
-
-    def set_trust(self, segment_id: SegmentId, trust: CopyTrust) -> None:
-        if self.catalog.unverified_ids.pop(segment_id, "verified") != trust:
-            self.writer.write_catalog()
-        if trust != "verified":
-            self.catalog.unverified_ids[segment_id] = trust
 
     def close_segment(self, segment_id: SegmentId, position: LogPosition) -> None:
         """Close a segment whose entries have all been applied here."""
@@ -278,7 +268,6 @@ class ArchiveStore:
 
     def _delete_archive(self, segment_id: SegmentId) -> None:
         self.damaged_segment_ids.pop(segment_id, None)
-        self.catalog.unverified_ids.pop(segment_id, None)
         if (archive := self.archives.pop(segment_id, None)) is not None:
             self.writer.delete_files([archive.name])
 

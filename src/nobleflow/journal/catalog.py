@@ -3,7 +3,7 @@
 import msgspec
 
 from nobleflow.journal.archive import IndexLocation
-from nobleflow.journal.erasures import CopyTrust, Erasures
+from nobleflow.journal.erasures import Erasures
 from nobleflow.journal.records import (
     FILE_HEADER_BYTES,
     add_checksum,
@@ -41,12 +41,11 @@ class Catalog(msgspec.Struct, array_like=True):
     erasures: dict[SegmentId, Erasures] = {}
     retained_serials: SerialSet = msgspec.field(default_factory=SerialSet)
     """The cluster's segments that have committed an entry and have no tombstone, wherever they are stored."""
-    unverified_ids: dict[SegmentId, CopyTrust] = {}
-    """The copies that are not served, because they may lack a confirmed deletion."""
+    format_4_unverified_ids: dict[SegmentId, str] = {}
+    """`decode_catalog` empties it, like `format_4_retired_ids`."""
     item_countdowns: dict[SegmentId, list[tuple[float, bytes]]] = {}
     """For each open segment, bitmaps of its items after their remaining retention in seconds, the oldest first."""
-    retired_ids: list[ProcessId] = []
-    """The holders of these segments that an operator has removed. Gossip forgets that when all routers restart."""
+    format_4_retired_ids: list[ProcessId] = []
 
 
 def encode_catalog(catalog: Catalog) -> bytes:
@@ -60,5 +59,5 @@ def decode_catalog(data: bytes) -> Catalog | None:
         return None
     catalog = msgspec.msgpack.decode(content, type=Catalog)
     catalog.tombstones.add_ranges(build_ranges(catalog.format_2_tombstones))
-    catalog.format_2_tombstones = {}
+    catalog.format_2_tombstones, catalog.format_4_unverified_ids, catalog.format_4_retired_ids = {}, {}, []
     return catalog

@@ -7,7 +7,6 @@ from nobleflow.journal.abandonment import AbandonmentCheck, is_from_new_disk
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
-from nobleflow.journal.erasure_recovery import ErasureRecovery
 from nobleflow.journal.heartbeats import QuietHeartbeats
 from nobleflow.journal.horizons import HorizonCheck
 from nobleflow.journal.inventory import InventoryExchange
@@ -16,9 +15,6 @@ from nobleflow.journal.locator import SegmentLocator
 from nobleflow.journal.messages import (
     Append,
     ConfigurationNotice,
-    DeletionCheck,
-    ErasureQuery,
-    ErasureReply,
     Heartbeat,
     HeartbeatReply,
     InventoryUpdate,
@@ -63,7 +59,6 @@ class MessageDispatcher:
         snapshot_sender: SnapshotSender,
         snapshot_receiver: SnapshotReceiver,
         eraser: ItemEraser,
-        erasure_recovery: ErasureRecovery,
         inventory: InventoryExchange,
     ) -> None:
         self._context = context
@@ -75,7 +70,6 @@ class MessageDispatcher:
         self._snapshot_sender = snapshot_sender
         self._snapshot_receiver = snapshot_receiver
         self._eraser = eraser
-        self._erasure_recovery = erasure_recovery
         self._inventory = inventory
         self._horizons = HorizonCheck(context, store)
         self._abandonment = AbandonmentCheck(context, replicas, store)
@@ -97,12 +91,6 @@ class MessageDispatcher:
                 self.receive_tombstones(message.tombstones)
                 self._inventory.receive_update(sender, message)
                 return
-            case ErasureQuery():
-                self._erasure_recovery.receive_query(sender, message)
-                return
-            case ErasureReply():
-                self._erasure_recovery.receive_reply(sender, message)
-                return
         replica = self._replicas.by_id.get(message.segment_id)
         match message:
             case ReplicaMessage():
@@ -120,8 +108,6 @@ class MessageDispatcher:
                 self._queue_transfer_message(sender, message)
             case ItemsErased():
                 self._eraser.receive_erasures(sender, message)
-            case DeletionCheck():
-                self._eraser.receive_check(sender, message)
 
     def _exchange_configurations(self) -> None:
         """Tell former members where a segment went, and ask others about segments that may have gone on elsewhere."""
@@ -166,7 +152,6 @@ class MessageDispatcher:
             has_leader = isinstance(message, Append | SnapshotOffer)
             if not (is_first_member or has_leader) and self._horizons.refuse_segment(sender, segment_id):
                 return
-            self._store.set_trust(segment_id, "verified" if is_first_member else self._store.initial_trust)
             replica = self._replicas.create_replica(segment_id, message.header_boot_ids, configuration)
         elif configuration != known:
             replica.adopt_configuration(configuration)
@@ -247,7 +232,6 @@ class MessageDispatcher:
         self._store.add_holders(notice.segment_id, notice.added_ids)
         if replica is None:
             if is_new:
-                self._store.set_trust(notice.segment_id, self._store.initial_trust)
                 self._store.adopt_closed_segment(notice, keeps_items=False)
         elif replica.log.has_entry(notice.close_index, notice.close_term) and not replica.is_diverged:
             replica.close_notice = notice

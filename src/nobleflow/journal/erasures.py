@@ -1,15 +1,9 @@
 """The items of a segment that must leave the disks before its archive does."""
 
 from collections.abc import Iterable
-from typing import Literal
 
 import msgspec
 import numpy as np
-
-CopyTrust = Literal["verified", "suspended", "new", "lost"]
-"""Only a `verified` copy is served. A `suspended` one is intact, and waits because another holder's was `lost` with
-its disk. A `new` one is absent or was just taken, on a disk that shows no loss.
-"""
 
 
 def build_bitmap(indexes: Iterable[int]) -> bytes:

@@ -46,6 +46,9 @@ class JournalObserver(Protocol):
     def fetch_deletions(self, segment_id: SegmentId, callback: Callable[[list[int]], None]) -> None:
         """Call back once, later, with the item indexes whose deletion the ledger had recorded before this call."""
 
+    def record_deletion(self, segment_id: SegmentId, item_index: int) -> None:
+        """Give the ledger a deletion that it lacks."""
+
     def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         """This process took the segment over, or can commit again, and every earlier entry has been applied.
 
@@ -121,19 +124,6 @@ class JournalPort(Protocol):
 
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         """Erase the item on all holders, also if it is written later. Return whether two routers have stored that."""
-
-    def confirm_deletion(self, segment_id: SegmentId, item_index: int, callback: Callable[[], None]) -> None:
-        """Call back if a holder on another router has the deletion on its disk after this call. Repeat it otherwise."""
-
-    def may_lack_deletions(self, segment_id: SegmentId, *, includes_retired: bool) -> bool:
-        """Return whether a holder that may have confirmed a deletion without this process has not answered since.
-
-        Holders that an operator has removed count only with `includes_retired`, or if two of them may be the only
-        ones that stored a deletion before their removal.
-        """
-
-    def can_confirm_deletion(self, segment_id: SegmentId) -> bool:
-        """Return False while a silent holder may serve the segment without asking the ledger for its deletions."""
 
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
 

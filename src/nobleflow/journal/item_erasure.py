@@ -1,14 +1,12 @@
 """Deletes single items on request, expires those of a segment that stays open, and tells the other holders."""
 
-from collections.abc import Callable
-
 from msgspec.structs import replace
 
 from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS
 from nobleflow.journal.archive_store import ArchiveStore
 from nobleflow.journal.context import Context
 from nobleflow.journal.erasures import NO_ERASURES, Erasures, build_bitmap, has_bitmap_index
-from nobleflow.journal.messages import DeletionCheck, ItemsErased
+from nobleflow.journal.messages import ItemsErased
 from nobleflow.journal.records import FILE_HEADER_BYTES
 from nobleflow.journal.terms import get_first_term
 from nobleflow.protocol.clock import Clock
@@ -16,7 +14,6 @@ from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers, 
 
 EXPIRY_CHECKS_PER_RETENTION = 20
 LOG_RELEASE_SECONDS = 20.0
-DELETION_CHECK_TIMEOUT_SECONDS = 5.0
 
 
 class ItemEraser:
@@ -28,8 +25,6 @@ class ItemEraser:
         """What each holder, this one included, last announced as durable."""
         self._archive_holder_ids: dict[SegmentId, set[ProcessId]] = {}
         """The processes of other routers that have reported `has_durable_archive` since the last announcement."""
-        self._pending_checks: dict[int, tuple[float, Callable[[], None]]] = {}
-        """The deadline and the callback, by `check_id`."""
         self._announcement_time = 0.0
         self._countdown_time = clock.monotonic()
 
@@ -38,23 +33,6 @@ class ItemEraser:
         self._store.add_erasures(segment_id, Erasures(deleted=build_bitmap([item_index])))
         reports = self._reports.get(segment_id, {})
         return count_routers(key for key, report in reports.items() if has_bitmap_index(report.deleted, item_index)) > 1
-
-    def confirm_deletion(self, segment_id: SegmentId, item_index: int, callback: Callable[[], None]) -> None:
-        context = self._context
-        check = DeletionCheck(segment_id, item_index, context.random.getrandbits(62))
-        self._pending_checks[check.check_id] = context.clock.now + DELETION_CHECK_TIMEOUT_SECONDS, callback
-        for holder_id in context.list_other_holders(segment_id):
-            if not is_same_router(holder_id, context.member.process_id):
-                context.send_message(holder_id, check)
-
-    def receive_check(self, sender: ProcessId, check: DeletionCheck) -> None:
-        if not check.is_reply:
-            erasures = self._store.writer.durable_erasures.get(check.segment_id, NO_ERASURES)
-            if has_bitmap_index(erasures.deleted, check.item_index):
-                self._context.send_message(sender, replace(check, is_reply=True))
-        elif check.check_id in self._pending_checks:
-            _, callback = self._pending_checks.pop(check.check_id)
-            callback()
 
     def receive_erasures(self, sender: ProcessId, message: ItemsErased) -> None:
         self._store.add_erasures(message.segment_id, message.erasures)
@@ -72,9 +50,6 @@ class ItemEraser:
             self._reports = {key: value for key, value in self._reports.items() if key in self._store.catalog.erasures}
             for segment_id in self._store.writer.peer_erasures.keys() - self._store.catalog.erasures.keys():
                 del self._store.writer.peer_erasures[segment_id]
-            self._pending_checks = {
-                key: value for key, value in self._pending_checks.items() if self._context.clock.now < value[0]
-            }
             self.announce_erasures(includes_unchanged=True)
             if self._context.storage.get_unhealthy_seconds() > LOG_RELEASE_SECONDS:
                 self._release_logs()

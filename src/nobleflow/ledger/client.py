@@ -19,8 +19,9 @@ from nobleflow.protocol.ledger import (
     CommitCounts,
     CountResult,
     CreateWallets,
+    DeletedReceipts,
     DeletionList,
-    DeletionOperation,
+    FindDeletions,
     FindFinishedReceipts,
     FinishedReceipts,
     GetCommitCounts,
@@ -34,6 +35,7 @@ from nobleflow.protocol.ledger import (
     Operation,
     OperationError,
     ReceiptInfo,
+    RecordDeletion,
     RecordGeneration,
     ReleaseSegment,
     ReservationOperation,
@@ -156,8 +158,12 @@ class LedgerClient:
     def record_generation(self, operation: RecordGeneration, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
-    def submit_deletion(self, operation: DeletionOperation, callback: Callable[[CountResult], None]) -> None:
+    def record_deletion(self, operation: RecordDeletion, callback: Callable[[CountResult], None]) -> None:
         self._submit_until_successful(operation, callback)
+
+    def find_deletions(self, operation: FindDeletions, callback: Callable[[DeletedReceipts | None], None]) -> None:
+        """A read waits for it, so it is not queued behind the settlements that an outage has left."""
+        self._submit(self._queue.executions, operation, _replace_error(callback, None))
 
     def list_deletions(self, operation: ListDeletions, callback: Callable[[DeletionList], None]) -> None:
         self._submit_until_successful(operation, callback)
@@ -473,7 +479,7 @@ class _Endpoint:
         return self
 
 
-def _replace_error(callback: Callable[[Any], None], substitute: Result) -> Callable[[Any], None]:
+def _replace_error(callback: Callable[[Any], None], substitute: Result | None) -> Callable[[Any], None]:
     def receive_result(result: Any) -> None:
         if isinstance(result, OperationError):
             logger.error("ledger refused an operation", extra={"reason": result.message})

@@ -23,12 +23,12 @@ from nobleflow.protocol.ledger import ListWorkerAccounts
 from nobleflow.router.cluster_status import ProcessReport, build_cluster_status
 from nobleflow.router.metrics import CONTENT_TYPE, format_metrics
 from nobleflow.router.peer_calls import (
+    ForgottenRouters,
     GetInventory,
     GetStatus,
     ListWorkers,
     PeerCaller,
-    RetiredHolders,
-    RetireHolders,
+    RetireRouter,
     StartDrain,
 )
 from nobleflow.router.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
@@ -165,20 +165,20 @@ class AdminApi:
         process_ids = [
             info.process_id for info in self._list_processes(only_alive=False) if info.router_id == router_id
         ]
-        if not process_ids and not await self._retire_holders(router_id):
+        if not process_ids and not await self._retire_forgotten_router(router_id):
             raise RequestError("not_found", f"{router_id=} is not a live router, nor one that is down")
         if any(await self._collect_statuses(process_ids)):
             raise RequestError("invalid", f"{router_id=} is running; drain it first")
         self._membership.retire_router(router_id)
         return build_json_response(DrainResult(router_id, "down"))
 
-    async def _retire_holders(self, router_id: str) -> bool:
-        """Return whether any segment names the router. Segments can outlast gossip's memory of it."""
+    async def _retire_forgotten_router(self, router_id: str) -> bool:
+        """Return whether any process had forgotten the router without its retirement."""
         process_ids = [info.process_id for info in self._list_processes(only_alive=True)]
-        answers = await self._caller.call_processes(process_ids, RetireHolders(router_id))
+        answers = await self._caller.call_processes(process_ids, RetireRouter(router_id))
         if None in answers:
             raise RequestError("unavailable", "a router did not answer; repeat the request")
-        return any(isinstance(answer, RetiredHolders) and answer.process_ids for answer in answers)
+        return any(isinstance(answer, ForgottenRouters) and router_id in answer.router_ids for answer in answers)
 
     async def _get_local_statuses(self) -> dict[int, ProcessStatus | None]:
         """Health checks need no credential, so a flood of requests must not multiply into calls to every process."""

@@ -149,7 +149,7 @@ class RouterCore:
         self._reachability = Reachability(outbox, membership, lambda: self.journal.list_failing_peers())
         self._forwarder = Forwarder(outbox, self._reachability)
         self._reader_registry = ReaderRegistry(
-            clock, outbox, self._reachability, random, info.boot_id, self._ticks.request_replay
+            clock, outbox, self._reachability, ledger, random, info.boot_id, self._ticks.request_replay
         )
         self.histories = histories = HistoryTable(outbox, membership)
         self._sessions = SessionContext(
@@ -203,8 +203,6 @@ class RouterCore:
             ],
             get_timeout_factor=lambda: self._congestion.timeout_factor,
             list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
-            is_peer_retired=lambda key: (peer := membership.get_peer(key)) is not None and peer.is_retired,
-            list_dead_peers=lambda: [peer.info.process_id for peer in membership.list_peers() if not peer.is_alive],
         )
         self.journal.fences.record_generation = ledger.record_generation
         self._redundancy = RedundancyController(self.journal, info, membership)

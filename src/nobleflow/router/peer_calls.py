@@ -29,15 +29,14 @@ class StartDrain(Struct, tag=True):
     """Drain the whole router of the receiver. Answered like GetStatus."""
 
 
-class RetireHolders(Struct, tag=True):
-    """Record that a router which gossip has forgotten is removed."""
+class RetireRouter(Struct, tag=True):
+    """Record that a router which gossip has forgotten is removed. Answered with the routers from before that."""
 
     router_id: str
 
 
-class RetiredHolders(Struct, tag=True):
-    process_ids: list[ProcessId]
-    """Those of the router's processes that the sender's segments name."""
+class ForgottenRouters(Struct, tag=True):
+    router_ids: list[str]
 
 
 class InspectSegment(Struct, tag=True):
@@ -98,13 +97,13 @@ Request = (
     | ListWorkers
     | GetStatus
     | StartDrain
-    | RetireHolders
+    | RetireRouter
     | InspectSegment
     | ForceCloseSegment
     | GetInventory
     | StoreTombstones
 )
-Answer = RevocationPage | SecretVersions | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory | RetiredHolders
+Answer = RevocationPage | SecretVersions | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory | ForgottenRouters
 
 
 class PeerCall(Struct, array_like=True, tag="call"):

@@ -22,6 +22,7 @@ from nobleflow.protocol.ledger import (
     FindFinishedReceipts,
     FinishedReceipts,
     ListDeletions,
+    RecordDeletion,
     ReleaseSegment,
     WithdrawReservation,
 )
@@ -383,6 +384,9 @@ class SegmentTable:
 
     def fetch_deletions(self, segment_id: SegmentId, callback: Callable[[list[int]], None]) -> None:
         self.context.ledger.list_deletions(ListDeletions(segment_id), lambda result: callback(result.stream_indexes))
+
+    def record_deletion(self, segment_id: SegmentId, item_index: int) -> None:
+        self.context.ledger.record_deletion(RecordDeletion(segment_id, item_index), lambda _: None)
 
     def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         segment = self.get_segment(segment_id)

@@ -24,11 +24,12 @@ from nobleflow.localcluster.process_tree import has_exited
 from nobleflow.network.link import LinkOptions, serve_links
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import (
     Audit,
-    CountDeletions,
     CreateWallets,
     Deposit,
+    FindDeletions,
     GetWallets,
     LedgerResponse,
     ListReceipts,
@@ -287,15 +288,16 @@ async def test_settlement_that_the_database_refuses_is_repeated_after_the_repair
     assert [result.status for result in await wait_until(lambda: results)] == ["settled"]
 
 
-@pytest.mark.parametrize("operation_type", [RecordDeletion, CountDeletions])
-async def test_refused_deletion_operation_is_repeated(ledger, monkeypatch, operation_type):
+async def test_refused_deletion_is_repeated_and_a_refused_lookup_rules_nothing_out(ledger, monkeypatch):
     monkeypatch.setattr("nobleflow.ledger.client.REFUSAL_RETRY_SECONDS", 0.05)
-    receipt, results = build_reserve(10).receipt, []
-    await ledger.execute(RecordDeletion(receipt))
+    receipt, recordings, lookups = build_reserve(10).receipt, [], []
     with monkeypatch.context() as patches:
         patches.setattr(ledger, "_submit", lambda _queue, _operation, callback: callback(OperationError("invalid", "")))
-        ledger.submit_deletion(operation_type(receipt), results.append)
-    assert [result.count for result in await wait_until(lambda: results)] == [1]
+        ledger.record_deletion(RecordDeletion(*parse_receipt(receipt)), recordings.append)
+        ledger.find_deletions(FindDeletions([receipt]), lookups.append)
+    assert lookups == [None]
+    assert [result.count for result in await wait_until(lambda: recordings)] == [1]
+    assert (await ledger.execute(FindDeletions([receipt]))).receipts == [receipt]
 
 
 async def test_idle_client_notices_an_outage_and_learns_every_revocation(database, allocate_port):

@@ -5,14 +5,14 @@ import asyncio
 import pytest
 
 from nobleflow.ledger.client import LedgerError
-from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, build_receipt, get_segment_time
+from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_CREDITS,
     Audit,
-    CountDeletions,
     CreateWallets,
     Deposit,
+    FindDeletions,
     FindIdempotencyKey,
     GetWallets,
     ListDeletions,
@@ -222,8 +222,8 @@ async def test_invalid_operations_fail_alone(ledger):
 async def test_deletion_is_recorded_for_its_receipt_only(ledger):
     deleted, kept = build_reserve().receipt, build_reserve().receipt
     for _ in range(2):
-        assert (await ledger.execute(RecordDeletion(deleted))).count == 1
-    assert [(await ledger.execute(CountDeletions(receipt))).count for receipt in (deleted, kept)] == [1, 0]
+        assert (await ledger.execute(RecordDeletion(*parse_receipt(deleted)))).count == 1
+    assert (await ledger.execute(FindDeletions([deleted, kept]))).receipts == [deleted]
 
 
 async def test_deletions_are_listed_for_their_segment_only(ledger):
@@ -235,7 +235,7 @@ async def test_deletions_are_listed_for_their_segment_only(ledger):
     }
     for segment_id, indexes in expected_indexes.items():
         for index in indexes:
-            await ledger.execute(RecordDeletion(build_receipt(segment_id, index, "alice")))
+            await ledger.execute(RecordDeletion(segment_id, index))
     results = await asyncio.gather(*(ledger.execute(ListDeletions(segment_id)) for segment_id in expected_indexes))
     assert [result.stream_indexes for result in results] == list(expected_indexes.values())
 

@@ -232,7 +232,7 @@ async def test_highest_generation_of_a_segment_is_kept_until_its_receipts_are_de
     (reserve,) = await settle_old_receipts(ledger, database, 1)
     hour_without_receipts_id, recent_id = create_segment_id(30 * DAY_SECONDS), create_segment_id()
     segment_ids = hour_without_receipts_id, parse_receipt(reserve.receipt).segment_id, recent_id
-    await ledger.execute(RecordDeletion(reserve.receipt))
+    await ledger.execute(RecordDeletion(*parse_receipt(reserve.receipt)))
     await ledger.execute(SetConcurrencyLimit("alice", 5))
     other_fences = set(await database.run_sql("SELECT * FROM fences"))
     assert await record_generations(0) == [0, 0, 0]
