@@ -30,7 +30,9 @@ async def get_receipt(request: Request) -> Response:
         {
             "state": info.state,
             "reserved": info.reserved,
+            "token_count": info.token_count,
             "charged": info.charged,
+            "refunded": info.refunded,
             "paid_worker_id": info.paid_worker_id,
             "paid_amount": info.paid_amount,
         }

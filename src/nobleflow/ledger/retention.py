@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from nobleflow.ledger.expiry_rules import RUNNING_TIME_STEP_SECONDS, advance_expiry
-from nobleflow.ledger.rules import describe_receipt
+from nobleflow.ledger.scans import describe_receipts
 from nobleflow.ledger.state import (
     PARTITION_SECONDS,
     LedgerState,
@@ -143,7 +143,8 @@ async def _read_settled_receipts(storage: LedgerStorage, partition_time: int, ro
         (rows,) = await storage.read_snapshot(Query(sql, (after, end)))
         if not rows:
             raise StorageUnavailableError(f"{partition_time=} was deleted with {row_count=} still to export")
-        yield encoder.encode_lines([msgspec.structs.asdict(describe_receipt(ReceiptRecord(*row))) for row in rows])
+        infos = await describe_receipts(storage, [ReceiptRecord(*row) for row in rows])
+        yield encoder.encode_lines(map(msgspec.structs.asdict, infos))
         row_count -= len(rows)
         after = rows[-1][0]
         await asyncio.sleep(EXPORT_INTERVAL_SECONDS)

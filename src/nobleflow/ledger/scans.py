@@ -4,10 +4,18 @@ import asyncio
 from collections.abc import Sequence
 
 from nobleflow.ledger.audit import audit_ledger
+from nobleflow.ledger.refund_rows import get_refund_range, load_refunds
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.self_dealing import list_self_dealing
-from nobleflow.ledger.state import ReceiptRecord, get_time_bound
-from nobleflow.ledger.storage import MAX_LIST_DELAY_SECONDS, RECEIPT_COLUMNS, LedgerStorage, Query, Row
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
+from nobleflow.ledger.storage import (
+    MAX_LIST_DELAY_SECONDS,
+    RECEIPT_COLUMNS,
+    LedgerStorage,
+    Query,
+    Row,
+    build_filtered_query,
+)
 from nobleflow.ledger.transfer_rules import build_worker_account
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
@@ -17,6 +25,7 @@ from nobleflow.protocol.ledger import (
     ListTransfers,
     ListWorkerAccounts,
     OperationError,
+    ReceiptInfo,
     ReceiptPage,
     Result,
     ScanOperation,
@@ -53,18 +62,6 @@ class Scanner:
             return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
 
 
-def _build_page_query(selection: str, filters: dict[str, object], order: str, limit: int) -> Query:
-    """`selection` ends in a condition. Each of `filters` adds one, such as `id =`, unless its value is None."""
-    parameters: list[object] = []
-    for condition, value in filters.items():
-        if value is not None:
-            values = value if isinstance(value, tuple) else (value,)
-            numbers = range(len(parameters) + 1, len(parameters) + len(values) + 1)
-            selection += f" AND {condition} ({', '.join(f'${number}' for number in numbers)})"
-            parameters += values
-    return Query(f"{selection} ORDER BY {order} LIMIT {limit:d}", tuple(parameters))
-
-
 async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> ReceiptPage:
     """Only the primary key has an index, and its order is that of the segments. So its page gives a range to sort."""
     states = "'reserved'" if operation.only_open else "'reserved', 'settled'"
@@ -78,13 +75,29 @@ async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> Rec
 
     async def read_page(since: int, order: str) -> Sequence[Row]:
         period = {"receipt >=": get_time_bound(since - MAX_LIST_DELAY_SECONDS), "list_time >=": since}
-        return (await storage.read_snapshot(_build_page_query(selection, filters | period, order, operation.limit)))[0]
+        return (await storage.read_snapshot(build_filtered_query(selection, filters | period, order, operation.limit)))[
+            0
+        ]
 
     rows = await read_page(operation.since, "receipt DESC")
     if len(rows) == operation.limit:
         rows = await read_page(min(row[0] for row in rows), "list_time DESC, receipt DESC")
     rows = sorted(map(tuple, rows), reverse=True)
-    return ReceiptPage([describe_receipt(ReceiptRecord(*row[1:])) for row in rows])
+    return ReceiptPage(await describe_receipts(storage, [ReceiptRecord(*row[1:]) for row in rows]))
+
+
+async def describe_receipts(storage: LedgerStorage, records: Sequence[ReceiptRecord]) -> list[ReceiptInfo]:
+    """Read the refunds of `records` in one query."""
+    state = LedgerState()
+    if receipts := sorted(record.receipt for record in records if record.charged):
+        filters: dict[str, object] = {
+            "transfer_id >=": get_refund_range(receipts[0])[0],
+            "transfer_id <=": get_refund_range(receipts[-1])[1],
+            "account_id IN": tuple({record.wallet_id for record in records}),
+        }
+        selection = "SELECT transfer_id, amount FROM transfers WHERE kind = 'receipt_refund'"
+        load_refunds(state, *await storage.read_snapshot(build_filtered_query(selection, filters, "transfer_id")))
+    return [describe_receipt(state, record) for record in records]
 
 
 async def _list_transfers(storage: LedgerStorage, operation: ListTransfers) -> TransferPage:
@@ -94,7 +107,7 @@ async def _list_transfers(storage: LedgerStorage, operation: ListTransfers) -> T
         "account_id =": operation.account_id,
         "kind =": operation.kind,
     }
-    (rows,) = await storage.read_snapshot(_build_page_query(selection, filters, "sequence DESC", operation.limit))
+    (rows,) = await storage.read_snapshot(build_filtered_query(selection, filters, "sequence DESC", operation.limit))
     return TransferPage([Transfer(*row) for row in rows])
 
 

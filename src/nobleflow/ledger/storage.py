@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from nobleflow.ledger.expiry_rules import KEY_RETENTION_SECONDS
 from nobleflow.ledger.fence_rules import format_generation_subject
+from nobleflow.ledger.refund_rows import format_retry_bound
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet, get_partition_range
 from nobleflow.network.errors import ConfigError
 
@@ -78,9 +79,9 @@ class LedgerStorage(Protocol):
     ) -> OutcomeT:
         """Load the rows of `keys`, call `apply` and commit its changes, serializably. `apply` may be called again.
 
-        With fewer than all `shards`, it may change only their wallets, receipts and generations, earnings and
-        revenue, and with none, only its commit marker. Calls on one storage must not overlap. Those on two storages
-        conflict only if they share a shard.
+        With fewer than all `shards`, it may change only their wallets, receipts, refunds and generations,
+        earnings and revenue, and with none, only its commit marker. Calls on one storage must not overlap. Those on two
+        storages conflict only if they share a shard.
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
@@ -95,10 +96,24 @@ class LedgerStorage(Protocol):
     def close(self) -> None: ...
 
 
+def build_filtered_query(selection: str, filters: dict[str, object], order: str, limit: int | None = None) -> Query:
+    """`selection` ends in a condition. Each of `filters` adds one, such as `id =`, unless its value is None."""
+    parameters: list[object] = []
+    for condition, value in filters.items():
+        if value is not None:
+            values = value if isinstance(value, tuple) else (value,)
+            numbers = range(len(parameters) + 1, len(parameters) + len(values) + 1)
+            selection += f" AND {condition} ({', '.join(f'${number}' for number in numbers)})"
+            parameters += values
+    return Query(f"{selection} ORDER BY {order}{'' if limit is None else f' LIMIT {limit:d}'}", tuple(parameters))
+
+
 def build_delete_generations_statement(partition_time: int) -> str:
-    """It includes the segments of earlier hours, because an hour without a receipt has no partition."""
+    """Delete generations and retries, also of earlier hours, because an hour without a receipt has no partition."""
     start, end = map(format_generation_subject, (b"", get_partition_range(partition_time)[1]))
-    return f"DELETE FROM fences WHERE subject >= '{start}' AND subject < '{end}'"
+    retry_start, retry_end = map(format_retry_bound, (0, partition_time + 1))
+    return f"""DELETE FROM fences WHERE subject >= '{start}' AND subject < '{end}'
+               OR subject >= '{retry_start}' AND subject < '{retry_end}'"""
 
 
 def read_migrations(dialect: str, current_version: int) -> list[tuple[int, str]]:

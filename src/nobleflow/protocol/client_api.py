@@ -70,7 +70,9 @@ class Interrupted(Struct):
 class Receipt(Struct):
     state: Literal["reserved", "settled"]
     reserved: int
+    token_count: int
     charged: int
+    refunded: int
     paid_worker_id: str | None
     paid_amount: int
 

@@ -64,8 +64,8 @@ async def test_deposits_receipts_and_earnings_of_schema_1_keep_their_meaning(dat
 
         assert payout.accounts == [WorkerAccount("worker", 20, 18, 0, 2)]
         assert await ledger.get_receipts([settled, unsettled]) == [
-            ReceiptInfo(settled, "alice", "settled", 60, 25, "worker", 15, segment_time, None, None, None),
-            ReceiptInfo(unsettled, "alice", "settled", 20, 5, "worker", 5, segment_time, None, None, "stop"),
+            ReceiptInfo(settled, "alice", "settled", 60, 25, "worker", 15, segment_time, None, None, None, 25, 0),
+            ReceiptInfo(unsettled, "alice", "settled", 20, 5, "worker", 5, segment_time, None, None, "stop", 5, 0),
         ]
         newest, *deposits = (await ledger.execute(ListTransfers())).transfers
         assert newest.kind == "payout" and newest.created_at <= time.time()

@@ -46,7 +46,9 @@ async def test_settlement_charges_releases_and_pays_exactly_once(ledger):
 
     assert await get_amounts(ledger) == (75, 0)
     assert await ledger.get_earnings(["worker", "other"]) == [15, 0]
-    expected = ReceiptInfo(reserve.receipt, "alice", "settled", 60, 25, "worker", 15, 1234, "model", "key", "stop")
+    expected = ReceiptInfo(
+        reserve.receipt, "alice", "settled", 60, 25, "worker", 15, 1234, "model", "key", "stop", 25, 0
+    )
     assert await ledger.get_receipts([reserve.receipt, build_reserve().receipt]) == [expected, None]
     report = await ledger.execute(Audit())
     assert (report.deposits, report.balances, report.worker_earnings, report.operator_revenue) == (100, 75, 15, 10)

@@ -1,0 +1,161 @@
+"""Returns charges to wallets: for an operator, for an undelivered answer, and for a keyless SDK retry.
+
+A refund is a transfer from the operator's revenue whose id starts with the receipt. It changes neither the receipt's
+charge nor the worker's payment. The automatic ones rest on a client's word, so each wallet has a budget for them.
+
+A call group is one API key's identical keyless requests in one partition. Each of its retries refunds the largest
+remaining charge with a lower attempt index. That sum is a function of the group's rows, and each operation credits the
+increase that it causes, so the order of the operations does not matter. See journal/retry-refunds.md.
+"""
+
+import heapq
+from collections.abc import Iterable, Iterator, Sequence
+
+from nobleflow.ledger.refund_rows import (
+    MAX_GROUP_ROWS,
+    format_budget_subject,
+    format_retry_subject,
+    get_attempt_index,
+    get_call_group,
+    get_retry_range,
+    list_retry_groups,
+)
+from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord
+from nobleflow.ledger.transfer_rules import credit_receipt_refund, describe_wallet
+from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
+from nobleflow.protocol.ledger import (
+    CountResult,
+    OperationError,
+    RecordRetry,
+    Refund,
+    RefundReceipt,
+    RefundResult,
+    RefundUndelivered,
+    WalletInfo,
+)
+
+BUDGET_ALLOWANCE = 4096
+DEPOSIT_TO_BUDGET_RATIO = 50
+
+_RETRY_SUFFIX = ":retry:"
+
+
+def compute_retry_refund(charges: Iterable[tuple[int, int]], retry_indexes: Iterable[int]) -> int:
+    """Return the largest sum of charges that can be lost. `charges` are pairs of an attempt index and an amount."""
+    pending_charges, total = sorted(charges, reverse=True), 0
+    negated_amounts: list[int] = []
+    for retry_index in sorted(retry_indexes):
+        while pending_charges and pending_charges[-1][0] < retry_index:
+            heapq.heappush(negated_amounts, -pending_charges.pop()[1])
+        total -= heapq.heappop(negated_amounts) if negated_amounts else 0
+    return total
+
+
+def record_retry(state: LedgerState, operation: RecordRetry) -> CountResult:
+    if operation.wallet_id not in state.wallets:
+        return CountResult(0)
+    for group in list_retry_groups(operation):
+        retries, subject = state.call_retries.setdefault(group, {}), format_retry_subject(group, operation)
+        if subject not in retries and subject not in state.fences:
+            attempts, retry_indexes = _select_group_rows(state, group)
+            previous_total = compute_retry_refund(_list_charges(state, attempts), retry_indexes)
+            retries[subject] = state.fences[subject] = state.changes.fences[subject] = operation.attempt_index
+            retry_indexes.append(operation.attempt_index)
+            # The latest attempt with a lower index is most likely the one whose response was lost.
+            attempts.sort(key=lambda record: get_attempt_index(record) >= operation.attempt_index)
+            _credit_increase(state, attempts, retry_indexes, previous_total)
+    return CountResult(1)
+
+
+def refund_settlement(state: LedgerState, record: ReceiptRecord, *, is_undelivered: bool) -> None:
+    """Call it once, after `record` got its charge."""
+    if is_undelivered:
+        _credit_undelivered_refund(state, record)
+    if (group := get_call_group(record)) is None:
+        return
+    if state.call_retries.get(group):
+        attempts, retry_indexes = _select_group_rows(state, group)
+        previous_total = compute_retry_refund(_list_charges(state, attempts), retry_indexes)
+        _credit_increase(state, [record, *attempts], retry_indexes, previous_total)
+    state.call_attempts.setdefault(group, []).append(record)
+
+
+def refund_undelivered(state: LedgerState, operation: RefundUndelivered) -> RefundResult:
+    record = state.receipts.get(decode_receipt(operation.receipt))
+    if record is None or record.wallet_id != operation.wallet_id:
+        return RefundResult(is_reserved=False)
+    _credit_undelivered_refund(state, record)
+    return RefundResult(is_reserved=record.state == "reserved")
+
+
+def refund_receipt(state: LedgerState, operation: RefundReceipt) -> WalletInfo | OperationError:
+    """Return what is left of the charge, outside the budget."""
+    wallet = state.wallets[operation.wallet_id]
+    if (wallet.wallet_id, "receipt_refund", operation.receipt) not in state.transfers:
+        record = state.receipts.get(decode_receipt(operation.receipt))
+        if record is None or not record.is_accepted or record.wallet_id != wallet.wallet_id:
+            return OperationError("not_found", f"the wallet has no receipt={operation.receipt!r} within retention")
+        if record.state != "settled":
+            return OperationError("conflict", f"receipt={operation.receipt!r} is not settled yet")
+        if amount := record.charged - get_refunded_amount(state, record):
+            credit_receipt_refund(state, record, operation.receipt, amount)
+    return describe_wallet(wallet)
+
+
+def reduce_budget(state: LedgerState, operation: Refund) -> None:
+    """Credits that leave the ledger take their share of the budget along, or depositing them again would raise it."""
+    _use_budget(state, operation.wallet_id, operation.amount // DEPOSIT_TO_BUDGET_RATIO)
+
+
+def get_refunded_amount(state: LedgerState, record: ReceiptRecord) -> int:
+    return sum(state.receipt_refunds.get(record.receipt, {}).values())
+
+
+def _select_group_rows(state: LedgerState, group: CallGroup) -> tuple[list[ReceiptRecord], list[int]]:
+    """Return the settled attempts that count, the latest first, and the indexes of the retries that count."""
+    attempts = heapq.nlargest(MAX_GROUP_ROWS, state.call_attempts.get(group, ()), lambda row: row.wallet_sequence)
+    # Retries that precede these attempts were for earlier ones.
+    start_time = attempts[-1].created_at or 0 if len(attempts) == MAX_GROUP_ROWS else 0
+    first_subject = f"{get_retry_range(group)[0]}{start_time:010}"
+    retries = heapq.nlargest(MAX_GROUP_ROWS, state.call_retries[group].items())
+    return attempts, [index for subject, index in retries if subject >= first_subject]
+
+
+def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> Iterator[tuple[int, int]]:
+    """Yield each attempt's index, and its charge less the refunds for other reasons than a retry."""
+    for record in attempts:
+        refunds = state.receipt_refunds.get(record.receipt, {})
+        other_amount = sum(amount for transfer_id, amount in refunds.items() if _RETRY_SUFFIX not in transfer_id)
+        yield get_attempt_index(record), record.charged - other_amount
+
+
+def _credit_increase(
+    state: LedgerState, attempts: Sequence[ReceiptRecord], retry_indexes: Sequence[int], previous_total: int
+) -> None:
+    """Divide the increase among `attempts` in their order, so that no receipt gets more than its charge."""
+    increase = compute_retry_refund(_list_charges(state, attempts), retry_indexes) - previous_total
+    max_retry_index = max(retry_indexes, default=0)
+    for record in attempts:
+        if increase and get_attempt_index(record) < max_retry_index:
+            refunded_amount = get_refunded_amount(state, record)
+            amount = min(increase, record.charged - refunded_amount)
+            _credit_within_budget(state, record, f"{_RETRY_SUFFIX}{refunded_amount}", amount)
+            increase -= amount
+
+
+def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord) -> None:
+    _credit_within_budget(state, record, ":undelivered", record.charged - get_refunded_amount(state, record))
+
+
+def _credit_within_budget(state: LedgerState, record: ReceiptRecord, id_suffix: str, amount: int) -> None:
+    budget = BUDGET_ALLOWANCE + state.wallets[record.wallet_id].deposited // DEPOSIT_TO_BUDGET_RATIO
+    amount = min(amount, budget - state.fences.get(format_budget_subject(record.wallet_id), 0))
+    transfer_id = encode_receipt(record.receipt) + id_suffix
+    if amount > 0 and transfer_id not in state.receipt_refunds.get(record.receipt, ()):
+        _use_budget(state, record.wallet_id, amount)
+        credit_receipt_refund(state, record, transfer_id, amount)
+
+
+def _use_budget(state: LedgerState, wallet_id: str, amount: int) -> None:
+    subject = format_budget_subject(wallet_id)
+    state.fences[subject] = state.changes.fences[subject] = state.fences.get(subject, 0) + amount
