@@ -44,6 +44,7 @@ from nobleflow.protocol.ledger import (
     ResultT,
     Revocations,
     ScanOperation,
+    SegmentRecord,
     Settle,
     SettleResult,
     WalletInfo,
@@ -147,7 +148,7 @@ class LedgerClient:
     def find_finished_receipts(
         self, operation: FindFinishedReceipts, callback: Callable[[FinishedReceipts], None]
     ) -> None:
-        self._submit_settlement(operation, _replace_error(callback, FinishedReceipts([])))
+        self._submit_until_successful(operation, callback)
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))
@@ -155,8 +156,8 @@ class LedgerClient:
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
-    def record_generation(self, operation: RecordGeneration, callback: Callable[[CountResult], None]) -> None:
-        self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
+    def record_generation(self, operation: RecordGeneration, callback: Callable[[SegmentRecord], None]) -> None:
+        self._submit_until_successful(operation, callback)
 
     def record_deletion(self, operation: RecordDeletion, callback: Callable[[CountResult], None]) -> None:
         self._submit_until_successful(operation, callback)
@@ -169,7 +170,7 @@ class LedgerClient:
         self._submit_until_successful(operation, callback)
 
     def _submit_until_successful(self, operation: Operation[object], callback: Callable[[Any], None]) -> None:
-        """Repeat `operation` after any error, which neither records a deletion nor rules one out."""
+        """Repeat `operation` after any error, because no default result would be safe."""
 
         def receive_result(result: Result) -> None:
             if isinstance(result, OperationError):

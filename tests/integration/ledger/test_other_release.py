@@ -5,10 +5,12 @@ from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.link import serve_links
 from nobleflow.protocol.ledger import (
     Audit,
-    CountResult,
+    FindFinishedReceipts,
+    FinishedReceipts,
     LedgerRequest,
     OperationError,
     RecordGeneration,
+    SegmentRecord,
     Settle,
     SettleResult,
 )
@@ -34,13 +36,22 @@ class ScriptedService:
         pass
 
 
-async def test_service_without_generations_reports_none(allocate_port):
+@pytest.mark.parametrize(
+    ("method_name", "operation", "result"),
+    [
+        ("record_generation", RecordGeneration(create_segment_id(), 2), SegmentRecord(3)),
+        ("find_finished_receipts", FindFinishedReceipts([build_reserve().receipt]), FinishedReceipts(["finished"])),
+    ],
+)
+async def test_refusal_is_no_answer_for_a_restarted_member(allocate_port, caplog, method_name, operation, result):
     service, port, results = ScriptedService(OperationError("invalid", "invalid operation")), allocate_port(), []
     server = await serve_links("127.0.0.1", port, LINK_OPTIONS, service.accept_link)
     async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
-        client.record_generation(RecordGeneration(create_segment_id(), 2), results.append)
+        getattr(client, method_name)(operation, results.append)
+        await wait_until(lambda: "ledger refused an operation" in caplog.messages)
+        service.result = result
 
-        assert await wait_until(lambda: results) == [CountResult(0)]
+        assert await wait_until(lambda: results) == [result]
     server.close()
 
 

@@ -18,6 +18,7 @@ from nobleflow.ledger.state import LedgerState
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
+    MAX_CONFIGURATION_BYTES,
     Audit,
     CreateWallets,
     Deposit,
@@ -33,7 +34,9 @@ from nobleflow.protocol.ledger import (
     ReissueCredential,
     ReleaseSegment,
     RevokeKey,
+    RevokeSegment,
     RevokeWorker,
+    SegmentRecord,
     SetConcurrencyLimit,
     Settle,
     WithdrawEarnings,
@@ -227,7 +230,7 @@ async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balanc
 
 async def test_highest_generation_of_a_segment_is_kept_until_its_receipts_are_deleted(ledger, database, tmp_path):
     async def record_generations(generation):
-        return [(await ledger.execute(RecordGeneration(key, generation))).count for key in segment_ids]
+        return [(await ledger.execute(RecordGeneration(key, generation))).generation for key in segment_ids]
 
     (reserve,) = await settle_old_receipts(ledger, database, 1)
     hour_without_receipts_id, recent_id = create_segment_id(30 * DAY_SECONDS), create_segment_id()
@@ -245,6 +248,61 @@ async def test_highest_generation_of_a_segment_is_kept_until_its_receipts_are_de
 
     assert await record_generations(0) == [0, 0, 3]
     assert set(await database.run_sql("SELECT * FROM fences")) > other_fences
+
+
+async def test_expired_segment_keeps_its_configuration_while_it_has_an_open_reservation(ledger, database, tmp_path):
+    async def delete_partitions():
+        adapter = await open_with_expired_receipts(database, RetentionPolicy(7 * DAY_SECONDS, tmp_path))
+        await delete_expired_partitions(adapter, tmp_path / "exports")
+        adapter.close()
+
+    segment_id = create_segment_id(10 * DAY_SECONDS)
+    await ledger.execute(reserve := build_reserve(segment_id=segment_id))
+    await ledger.execute(RecordGeneration(segment_id, 2, b"members"))
+    await settle_old_receipts(ledger, database, 1)
+    query = RecordGeneration(segment_id, 0, counts_reservations=True)
+
+    await delete_partitions()
+    assert len(read_exported_receipts(tmp_path / "exports")) == 1
+    assert await ledger.execute(query) == SegmentRecord(2, b"members", is_expired=True, open_count=1)
+
+    await ledger.execute(Settle(reserve.receipt, 0, None, 0))
+    await delete_partitions()
+    assert await ledger.execute(query) == SegmentRecord(0, is_expired=True, open_count=0)
+
+
+async def test_first_configuration_of_the_highest_generation_is_final(ledger):
+    segment_id, other_id = create_segment_id(), create_segment_id()
+    assert await ledger.execute(RecordGeneration(segment_id, 0, b"first")) == SegmentRecord(0)
+    for generation in (2, 10):
+        expected = SegmentRecord(generation, b"\xff%d" % generation)
+        assert await ledger.execute(RecordGeneration(segment_id, generation, expected.configuration)) == expected
+    for generation in (0, 9, 10):
+        assert await ledger.execute(RecordGeneration(segment_id, generation, b"\xff\xff")) == expected
+    assert await ledger.execute(RecordGeneration(other_id, 0)) == SegmentRecord(0)
+    largest = RecordGeneration(segment_id, 11, Random(0).randbytes(MAX_CONFIGURATION_BYTES))
+    assert await ledger.execute(largest) == SegmentRecord(11, largest.configuration)
+
+
+async def test_generation_of_schema_5_gets_its_configuration_from_a_member(ledger, database):
+    segment_id = create_segment_id()
+    await database.run_sql(f"INSERT INTO fences VALUES ('generation:{segment_id.hex()}', 2)")
+
+    assert await ledger.execute(RecordGeneration(segment_id, 1, b"former")) == SegmentRecord(2)
+    assert await ledger.execute(RecordGeneration(segment_id, 2, b"present")) == SegmentRecord(2, b"present")
+    assert await ledger.execute(RecordGeneration(segment_id, 1, b"former")) == SegmentRecord(2, b"present")
+
+
+async def test_revoked_segment_refuses_reservations_and_settles_its_open_ones(ledger):
+    segment_id = create_segment_id()
+    await ledger.execute(reserve := build_reserve(segment_id=segment_id))
+
+    assert [(await ledger.execute(RevokeSegment(segment_id))).count for _ in range(2)] == [1, 0]
+
+    query = RecordGeneration(segment_id, 0, counts_reservations=True)
+    assert await ledger.execute(query) == SegmentRecord(0, is_revoked=True, open_count=1)
+    assert (await ledger.execute(build_reserve(segment_id=segment_id))).status == "too_old"
+    assert (await ledger.execute(Settle(reserve.receipt, 4, None, 0))).status == "settled"
 
 
 async def test_export_of_a_restored_hour_keeps_the_earlier_file(ledger, database, tmp_path):
