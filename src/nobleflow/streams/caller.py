@@ -1,9 +1,24 @@
-"""What a stream's leader knows about its caller: whether it has the receipt, and whether it will return.
+"""Decides whether a stream's caller pays, and whether it will return. caller_states.py has the transitions.
 
 A caller that got neither text nor a receipt pays nothing. See journal/billing-undelivered-answers.md.
 """
 
+from collections.abc import Callable
+
 from nobleflow.protocol.streams import DoneReason
+from nobleflow.streams.caller_states import (
+    CLOSE_TRANSITIONS,
+    RECEIPT_TRANSITIONS,
+    SLOT_TRANSITIONS,
+    CloseEvent,
+    CloseState,
+    ReaderPresence,
+    ReceiptEvent,
+    ReceiptState,
+    SlotEvent,
+    SlotState,
+)
+from nobleflow.streams.records import Record, Resume, Unread
 from nobleflow.streams.state import StreamState
 
 CANCELLATION_DELAY_SECONDS = 2.0
@@ -15,195 +30,231 @@ _MAX_UNREAD_RECORDS = 60
 MIN_INHERITED_WINDOW_SECONDS = 5.0
 """A client that tried to return while the stream had no leader needs time for its next attempt."""
 
+_STREAMING_STATES = frozenset({ReceiptState.STREAMING_SENT, ReceiptState.STREAMING_MISSED})
+_SENT_STATES = frozenset({ReceiptState.STREAMING_SENT, ReceiptState.BUFFERED_SENT, ReceiptState.BACKGROUND_SENT})
+_UNACKNOWLEDGED_STATES = frozenset({ReceiptState.BUFFERED_WITHHELD, ReceiptState.BACKGROUND_WITHHELD})
+_WITHHELD_STATES = _UNACKNOWLEDGED_STATES | {ReceiptState.BUFFERED_ACKNOWLEDGING, ReceiptState.BACKGROUND_ACKNOWLEDGING}
+_RUNNING_BACKGROUND_STATES = frozenset({ReceiptState.BACKGROUND_ACKNOWLEDGING, ReceiptState.BACKGROUND_SENT})
+_CLOSED_STATES = frozenset(CloseState) - {CloseState.OPEN, CloseState.REVOKED}
+
 
 def compute_unread_interval(resume_window_seconds: float) -> float:
     """Return the seconds between two UNREAD records. A change of leader lengthens the resume window by up to that."""
     return max(UNREAD_INTERVAL_SECONDS, resume_window_seconds / _MAX_UNREAD_RECORDS)
 
 
+def _restore_receipt_state(state: StreamState) -> ReceiptState:
+    """The journal does not say whether a receipt was missed, so a new leader assumes that it was sent."""
+    if state.opening.request.is_background:
+        return ReceiptState.BACKGROUND_WITHHELD if state.awaits_acknowledgement else ReceiptState.BACKGROUND_SENT
+    if state.is_buffered:
+        return ReceiptState.BUFFERED_WITHHELD if state.awaits_acknowledgement else ReceiptState.BUFFERED_SENT
+    return ReceiptState.STREAMING_SENT
+
+
 class Caller:
+    """Its states include the records that are only proposed. The leader must propose those that a method returns."""
+
     __slots__ = (
         "_closed_at",
-        "_has_verified_consumer",
+        "_convert_to_unix_time",
         "_inherited_unread_seconds",
-        "_is_absence_recorded",
-        "_is_close_recorded",
-        "_lacks_receipt",
-        "_lends_slot_at",
+        "_reattachment_deadline",
         "_recorded_at",
-        "_request",
-        "_sole_reader_id",
+        "_recorded_unread_seconds",
+        "_resume_window_seconds",
+        "_state",
         "_unbilled_since",
         "_uncommitted_return_count",
-        "_unread_interval_seconds",
         "_unread_since",
-        "expects_reader",
-        "has_closed",
-        "has_reported_close",
-        "is_acknowledged",
-        "is_acknowledgement_committed",
-        "is_buffered",
-        "is_consuming",
-        "lends_slot",
+        "close_state",
+        "has_ended_call",
+        "presence",
+        "receipt_state",
+        "slot_state",
+        "sole_reader_id",
     )
 
-    def __init__(self, state: StreamState, resume_window_seconds: float, now: float) -> None:
-        self._unread_interval_seconds = compute_unread_interval(resume_window_seconds)
-        self._request = state.opening.request
-        self.is_buffered = state.is_buffered
-        """Includes a BUFFER that is only proposed."""
-        self.is_acknowledged = not state.awaits_acknowledgement
-        """Includes an ACKNOWLEDGE that is only proposed."""
-        self.is_acknowledgement_committed = self.is_acknowledged
-        self._lacks_receipt = not self.is_acknowledged
-        """False whenever the receipt may have been sent, because such a caller has the whole resume window."""
-        self._sole_reader_id: int | None = None
+    def __init__(
+        self,
+        state: StreamState,
+        resume_window_seconds: float,
+        convert_to_unix_time: Callable[[float], float],
+        now: float,
+    ) -> None:
+        self._state = state
+        self._resume_window_seconds = resume_window_seconds
+        self._convert_to_unix_time = convert_to_unix_time
+        self.receipt_state = _restore_receipt_state(state)
+        self.close_state = CloseState.CANCELLING if state.is_closed_by_caller else CloseState.OPEN
+        self.slot_state = SlotState.HELD
+        self.presence = ReaderPresence.ABSENT
+        """A background stream counts as its own verified reader from its ACKNOWLEDGE on."""
+        self.sole_reader_id: int | None = None
         """The reader that created the stream, until one of another HTTP request attaches."""
-        self.expects_reader = False
-        """The last reader was detached by its router, and not by its client."""
-        self.has_closed = self._is_close_recorded = state.is_closed_by_caller
-        self.is_consuming = self.lends_slot = self.has_reported_close = self._has_verified_consumer = False
-        self._unread_since = self._recorded_at = self._closed_at = now
-        self._unbilled_since: float | None = now
+        self.has_ended_call = False
+        """A transport has reported the end of the call that created the stream, so its attempts are refused."""
+        self._unread_since = self._unbilled_since = self._recorded_at = self._closed_at = now
         self._inherited_unread_seconds = state.elapsed_window_seconds
-        self._is_absence_recorded = self._inherited_unread_seconds > 0
-        """The last UNREAD, which may be uncommitted, would shorten the resume window at a later leader."""
+        self._recorded_unread_seconds = self._inherited_unread_seconds
+        """By how much an UNREAD since the last RESUME would shorten the resume window at a later leader."""
         self._uncommitted_return_count = 0
-        self._lends_slot_at = now + REATTACHMENT_SECONDS if state.info else now
-        """The readers of an inherited stream are still reconnecting."""
+        self._reattachment_deadline = now + REATTACHMENT_SECONDS if state.info else now
+        """Until then, the readers of an inherited stream are still reconnecting."""
 
     @property
-    def consumes_without_reader(self) -> bool:
-        return self._request.is_background and self.is_acknowledged
+    def is_receipt_withheld(self) -> bool:
+        """Until ACKNOWLEDGE commits, an END may discard buffered tokens, and a background stream may never run."""
+        return self.receipt_state in _WITHHELD_STATES
 
     @property
-    def pays_without_reader(self) -> bool:
-        return self.consumes_without_reader and self.is_acknowledgement_committed
+    def needs_acknowledgement(self) -> bool:
+        return self.receipt_state in _UNACKNOWLEDGED_STATES
 
     @property
-    def awaits_whole_answer(self) -> bool:
-        return self.is_buffered and not self.is_acknowledged
+    def can_start_buffering(self) -> bool:
+        return self.receipt_state in _STREAMING_STATES
 
     @property
-    def can_withdraw(self) -> bool:
-        """A background or buffered stream instead waits for a repeat of its request."""
-        return self._lacks_receipt and not (self._request.is_background or self.is_buffered)
+    def has_closed(self) -> bool:
+        return self.close_state in _CLOSED_STATES
 
     @property
     def awaits_cancellation(self) -> bool:
-        return self.has_closed and not self._has_verified_consumer
+        return self.close_state in _CLOSED_STATES and self.presence is not ReaderPresence.VERIFIED
 
     @property
     def awaits_return_record(self) -> bool:
-        return self._is_absence_recorded or self._uncommitted_return_count > 0
+        """Until RESUME commits, a later leader would not allow a returning reader a whole resume window."""
+        return self._recorded_unread_seconds > 0 or self._uncommitted_return_count > 0
 
-    def set_sole_reader(self, reader_id: int) -> None:
-        self._sole_reader_id = reader_id
+    # The tables.
 
-    def is_sole_reader(self, reader_id: int) -> bool:
-        return reader_id == self._sole_reader_id
+    def apply_receipt_event(self, event: ReceiptEvent) -> Record | None:
+        if (transition := RECEIPT_TRANSITIONS[self.receipt_state].get(event)) is None:
+            return None
+        self.receipt_state, record_type = transition
+        return None if record_type is None else record_type(self._state.opening.stream_index)
 
-    def start_buffering(self) -> None:
-        self.is_buffered = self._lacks_receipt = True
-        self.is_acknowledged = self.is_acknowledgement_committed = False
+    def _apply_close_event(self, event: CloseEvent) -> bool:
+        """Return whether the transition needs an UNREAD."""
+        self.close_state, record_type = CLOSE_TRANSITIONS[self.close_state].get(event, (self.close_state, None))
+        return record_type is Unread
 
-    def acknowledge_receipt(self) -> bool:
-        """Return whether that needs an ACKNOWLEDGE."""
-        was_acknowledged, self.is_acknowledged = self.is_acknowledged, True
-        return not was_acknowledged
+    def _apply_slot_event(self, event: SlotEvent, now: float) -> bool:
+        """Return whether the transition needs an UNREAD."""
+        if self.slot_state is SlotState.BILLED:
+            self._unbilled_since = now
+        self.slot_state, record_type = SLOT_TRANSITIONS[self.slot_state].get(event, (self.slot_state, None))
+        return record_type is Unread
 
-    def handle_committed_acknowledgement(self) -> None:
-        self.is_acknowledgement_committed, self._lacks_receipt = True, False
-
-    def handle_missed_receipt(self) -> bool:
-        """Return whether an UNREAD must revoke the ACKNOWLEDGE of a background stream."""
-        self._lacks_receipt, is_revoked = True, self.consumes_without_reader
-        if is_revoked:
-            self.is_acknowledged = self.is_acknowledgement_committed = False
-        return is_revoked
+    # Events whose record follows from the next `update_presence`.
 
     def handle_reader(self, first_reader_id: int, verified_since: float | None, *, is_buffered: bool) -> None:
         """`verified_since` is a time after which the client has acknowledged data. A delayed request has none."""
-        if first_reader_id != self._sole_reader_id:
-            self._sole_reader_id = None
-        if verified_since is not None and verified_since >= self._closed_at:
-            self.has_closed = False
-        if self.is_acknowledgement_committed and not is_buffered:  # A buffered reader sends no receipt before END.
-            self._lacks_receipt = False
+        if first_reader_id != self.sole_reader_id:
+            self.sole_reader_id = None
+        if self.close_state in _CLOSED_STATES and verified_since is not None and verified_since >= self._closed_at:
+            self._apply_close_event(CloseEvent.READER_RETURNED)
+        if not (is_buffered or self.receipt_state in _SENT_STATES):  # A buffered reader sends no receipt before END.
+            self.apply_receipt_event(ReceiptEvent.STREAMING_READER_ATTACHED)
 
-    def handle_detached_reader(self, *, has_successor: bool) -> None:
-        self.expects_reader = has_successor
+    def handle_detached_reader(self, now: float, *, has_successor: bool) -> None:
+        self._apply_slot_event(SlotEvent.READER_REPLACED if has_successor else SlotEvent.READER_LEFT, now)
 
-    def record_reported_close(self) -> None:
-        self.has_reported_close = True
-
-    def handle_cancelling_close(self, now: float) -> None:
-        if not self.consumes_without_reader:
-            self.has_closed, self._closed_at = True, now
-
-    def update_presence(self, now: float, *, has_reader: bool, has_verified_reader: bool, is_billable: bool) -> bool:
-        """Return whether a later leader needs an UNREAD to know the same."""
-        if self._has_verified_consumer and now > self._closed_at + CANCELLATION_DELAY_SECONDS:
-            self.has_closed = False  # Another verified reader has outlasted the close.
-        self._has_verified_consumer = has_verified_reader or self.consumes_without_reader
-        is_consuming = has_reader or self.consumes_without_reader
-        if is_consuming != self.is_consuming:
-            self.is_consuming, self._unread_since = is_consuming, now
-            self._inherited_unread_seconds = 0.0
-        lends_slot = self._must_lend_slot(now, is_billable=is_consuming and is_billable)
-        is_news = (lends_slot and not self.lends_slot) or self.awaits_cancellation != self._is_close_recorded
-        self.lends_slot, self._is_close_recorded = lends_slot, self.awaits_cancellation
-        if not is_news and not (lends_slot and now >= self._recorded_at + self._unread_interval_seconds):
-            return False
-        self._recorded_at = now
-        self._is_absence_recorded |= self.get_unread_seconds(now) > 0
-        return True
-
-    def record_return(self) -> bool:
-        """Return whether a later leader needs a RESUME to allow the whole resume window."""
-        if not (self.is_consuming and self._is_absence_recorded):
-            return False
-        self._is_absence_recorded = False
-        self._uncommitted_return_count += 1
-        return True
+    def handle_close(self, now: float) -> None:
+        if self.receipt_state not in _RUNNING_BACKGROUND_STATES:
+            self._closed_at = now
+            self._apply_close_event(CloseEvent.CLOSE_RECEIVED)
 
     def handle_committed_return(self) -> None:
         self._uncommitted_return_count -= 1
 
-    def _must_lend_slot(self, now: float, *, is_billable: bool) -> bool:
+    def end_preemption(self, now: float) -> None:
+        """The stream or the leadership has ended."""
+        self._apply_slot_event(SlotEvent.PREEMPTION_ENDED, now)
+
+    # Readers and time.
+
+    def update_presence(
+        self, now: float, presence: ReaderPresence, lost_at: float | None, *, is_billing_suspended: bool
+    ) -> list[Record]:
+        """`lost_at` is when the last reader was last heard, unless it left by itself."""
+        is_closed = self.close_state is not CloseState.OPEN
+        if (
+            is_closed
+            and self.presence is ReaderPresence.VERIFIED
+            and now > self._closed_at + CANCELLATION_DELAY_SECONDS
+        ):
+            self._apply_close_event(CloseEvent.READER_RETURNED)
+        if self._state.opening.request.is_background:
+            has_payer = self.receipt_state is ReceiptState.BACKGROUND_SENT
+            presence = ReaderPresence.VERIFIED if self.receipt_state in _RUNNING_BACKGROUND_STATES else presence
+        else:
+            has_payer = presence is ReaderPresence.VERIFIED
+        is_absent = presence is ReaderPresence.ABSENT
+        if presence is not self.presence:
+            if is_absent or self.presence is ReaderPresence.ABSENT:
+                self._unread_since, self._inherited_unread_seconds = now, 0.0
+            self.presence = presence
+        # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
+        if (has_payer and not is_billing_suspended) or not (is_absent or self._state.assignments):
+            needs_unread = self.slot_state is not SlotState.BILLED and self._apply_slot_event(
+                SlotEvent.PAYER_PRESENT, now
+            )
+        else:
+            needs_unread = self._update_unbilled_slot(now)
+        if is_closed:
+            is_verified = presence is ReaderPresence.VERIFIED
+            event = CloseEvent.VERIFIED_READER_PRESENT if is_verified else CloseEvent.VERIFIED_READER_ABSENT
+            needs_unread |= self._apply_close_event(event)
+        records: list[Record] = [self._record_absence(now, lost_at)] if needs_unread else []
+        if self._recorded_unread_seconds and not is_absent:
+            self._recorded_unread_seconds = 0.0
+            self._uncommitted_return_count += 1
+            records.append(Resume(self._state.opening.stream_index))
+        return records
+
+    def _update_unbilled_slot(self, now: float) -> bool:
         """A reader whose client acknowledges nothing is not billed, so it holds the slot only for its verification."""
-        if is_billable:
-            self._unbilled_since, self.expects_reader = None, False
-            return False
-        if self._unbilled_since is None:
-            self._unbilled_since = now
-        if self.consumes_without_reader:  # Its ACKNOWLEDGE is uncommitted, and an UNREAD would revoke it.
-            return False
-        if self.is_consuming or self.expects_reader:
-            return self.lends_slot or now >= self._unbilled_since + REATTACHMENT_SECONDS
-        return now >= self._lends_slot_at
+        self._apply_slot_event(SlotEvent.PAYER_ABSENT, now)
+        if self.receipt_state in _RUNNING_BACKGROUND_STATES:  # An UNREAD would revoke its ACKNOWLEDGE.
+            return self._apply_slot_event(SlotEvent.PREEMPTION_ENDED, now)
+        if self.slot_state is SlotState.PREEMPTIBLE:
+            deadline = self._recorded_at + compute_unread_interval(self._resume_window_seconds)
+        elif self.slot_state is SlotState.HELD and self.presence is ReaderPresence.ABSENT:
+            deadline = self._reattachment_deadline
+        else:
+            deadline = self._unbilled_since + REATTACHMENT_SECONDS
+        return now >= deadline and self._apply_slot_event(SlotEvent.TIMEOUT_EXPIRED, now)
 
-    def get_unread_seconds(self, now: float) -> float:
-        return 0.0 if self.is_consuming else self._inherited_unread_seconds + now - self._unread_since
+    def _record_absence(self, now: float, lost_at: float | None) -> Unread:
+        self._recorded_at, unread_seconds = now, self._compute_unread_seconds(now)
+        self._recorded_unread_seconds = max(self._recorded_unread_seconds, unread_seconds)
+        left_at = self._convert_to_unix_time(now if lost_at is None else lost_at)
+        stream_index = self._state.opening.stream_index
+        return Unread(stream_index, self.awaits_cancellation, left_at, lost_at is not None, unread_seconds)
 
-    def stop_lending_slot(self) -> bool:
-        """The stream or the leadership has ended. Return the previous `lends_slot`."""
-        had_lent_slot, self.lends_slot = self.lends_slot, False
-        return had_lent_slot
+    def _compute_unread_seconds(self, now: float) -> float:
+        is_absent = self.presence is ReaderPresence.ABSENT
+        return self._inherited_unread_seconds + now - self._unread_since if is_absent else 0.0
 
-    def choose_end(self, now: float, resume_window_seconds: float) -> DoneReason | None:
+    def choose_end(self, now: float) -> DoneReason | None:
         """Return how the stream must end for lack of a reader, or None while it has one or may be resumed."""
-        if self.is_consuming:
+        if self.presence is not ReaderPresence.ABSENT:
             return None
-        request, unread_seconds = self._request, now - self._unread_since
+        request, unread_seconds = self._state.opening.request, now - self._unread_since
+        lacks_receipt = self.receipt_state not in _SENT_STATES
         if self.has_closed:
-            can_return = not self._lacks_receipt or request.idempotency_key is not None
+            can_return = not lacks_receipt or request.idempotency_key is not None
             if not can_return or unread_seconds > CANCELLATION_DELAY_SECONDS:
                 return "cancelled"
         is_key_derived = request.is_key_derived or (request.cancels_on_close and request.transport_attempt is None)
         has_own_key = request.idempotency_key is not None and not is_key_derived
-        if self._lacks_receipt and (self.can_withdraw or not has_own_key) and unread_seconds > REATTACHMENT_SECONDS:
+        # The key of a streaming request is released with its reservation, so a repeat starts a new stream.
+        awaits_repeat = has_own_key and self.receipt_state is not ReceiptState.STREAMING_MISSED
+        if lacks_receipt and not awaits_repeat and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
-        is_expired = self.get_unread_seconds(now) > resume_window_seconds
-        has_waited = unread_seconds > min(resume_window_seconds, MIN_INHERITED_WINDOW_SECONDS)
+        is_expired = self._compute_unread_seconds(now) > self._resume_window_seconds
+        has_waited = unread_seconds > min(self._resume_window_seconds, MIN_INHERITED_WINDOW_SECONDS)
         return "abandoned" if is_expired and has_waited else None

@@ -59,7 +59,7 @@ class Assign(StreamRecord, tag=4):
 class Unread(StreamRecord, tag=11):
     """The stream has lost its last reader. Until its next token or ASSIGN, another stream may have taken its slot."""
 
-    is_closed_by_caller: bool
+    is_closed_by_caller: bool = False
     """The close asks for a cancellation. A further UNREAD revokes that if the caller resumes."""
     left_at: float = 0.0
     is_reader_lost: bool = False

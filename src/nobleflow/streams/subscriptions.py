@@ -9,6 +9,8 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 from nobleflow.protocol.vocabulary import Vocabulary
+from nobleflow.streams.caller import Caller
+from nobleflow.streams.caller_states import ReaderPresence
 from nobleflow.streams.context import LeaderContext
 from nobleflow.streams.messages import (
     MAX_READERS_PER_RECEIPT,
@@ -83,8 +85,8 @@ class _Subscription:
 
 class Subscriptions:
     __slots__ = (
+        "_caller",
         "_context",
-        "_is_acknowledged",
         "_is_answer_complete",
         "_live_readers",
         "_outbox",
@@ -96,8 +98,9 @@ class Subscriptions:
         "vocabulary",
     )
 
-    def __init__(self, context: LeaderContext, state: StreamState) -> None:
+    def __init__(self, context: LeaderContext, state: StreamState, caller: Caller) -> None:
         self._context = context
+        self._caller = caller
         self._outbox = context.outbox
         self._state = state
         self._subscriptions: dict[int, _Subscription] = {}
@@ -105,9 +108,7 @@ class Subscriptions:
         """As the token store has them."""
         self.has_leases = self._is_answer_complete = False
         """Whether a reader is in another process."""
-        self._is_acknowledged = not state.awaits_acknowledgement
-        """Otherwise a streaming reader gets neither the receipt nor tokens."""
-        self._verifies_buffered_readers = self._is_acknowledged or state.is_closed_by_caller
+        self._verifies_buffered_readers = not caller.is_receipt_withheld or caller.has_closed
         self.lost_at = context.clock.monotonic() if state.info else None
         """When the last reader was last heard, unless it left by itself. Those of an inherited stream were cut off."""
         self.vocabulary: Vocabulary | None = None
@@ -119,9 +120,15 @@ class Subscriptions:
     def is_empty(self) -> bool:
         return not self._subscriptions
 
+    def get_presence(self) -> ReaderPresence:
+        for entry in self._subscriptions.values():
+            if entry.is_verified:
+                return ReaderPresence.VERIFIED
+        return ReaderPresence.UNVERIFIED if self._subscriptions else ReaderPresence.ABSENT
+
     @property
-    def has_verified_reader(self) -> bool:
-        return any(entry.is_verified for entry in self._subscriptions.values())
+    def has_buffered_reader(self) -> bool:
+        return any(entry.is_buffered for entry in self._subscriptions.values())
 
     @property
     def has_verified_streaming_reader(self) -> bool:
@@ -159,13 +166,17 @@ class Subscriptions:
             self._is_answer_complete = self._verifies_buffered_readers = True
             self._challenge_buffered_readers(now)
 
-    def set_caller_state(self, now: float, *, is_acknowledged: bool, has_closed: bool) -> None:
+    def handle_receipt_change(self, now: float) -> None:
+        """While the receipt is withheld, a streaming reader gets no tokens either."""
+        self._update_readers()
+        self.update_proof_requirement(now)
+
+    def update_proof_requirement(self, now: float) -> None:
         """A buffered reader needs no proof from its client only while it can cause no charge and revoke no close."""
-        if is_acknowledged != self._is_acknowledged:
-            self._is_acknowledged = is_acknowledged
-            self._update_readers()
-        was_verifying = self._verifies_buffered_readers
-        self._verifies_buffered_readers = is_acknowledged or has_closed or self._is_answer_complete
+        caller, was_verifying = self._caller, self._verifies_buffered_readers
+        self._verifies_buffered_readers = (
+            not caller.is_receipt_withheld or caller.has_closed or self._is_answer_complete
+        )
         if self._verifies_buffered_readers and not was_verifying:
             self._challenge_buffered_readers(now)
 
@@ -176,7 +187,7 @@ class Subscriptions:
                 self._send_update(reader_id, subscription)
 
     def _requires_proof(self, *, is_buffered: bool) -> bool:
-        is_required = self._verifies_buffered_readers if is_buffered else not self._is_acknowledged
+        is_required = self._verifies_buffered_readers if is_buffered else self._caller.is_receipt_withheld
         return is_required and self._state.info is not None
 
     def replace_challenges(self, now: float) -> None:
@@ -288,7 +299,7 @@ class Subscriptions:
     def _send_update(self, reader_id: int, subscription: _Subscription) -> None:
         state = self._state
         subscription.revoke_grant()
-        if self._is_acknowledged or subscription.is_buffered or state.end:
+        if not self._caller.is_receipt_withheld or subscription.is_buffered or state.end:
             update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
         else:
             update = ReaderUpdate(reader_id, None, None, 0, None)
@@ -317,7 +328,7 @@ class Subscriptions:
         return [
             (entry.process_id, reader_id)
             for reader_id, entry in self._subscriptions.items()
-            if entry.is_live and (self._is_acknowledged or entry.is_buffered)
+            if entry.is_live and (entry.is_buffered or not self._caller.is_receipt_withheld)
         ]
 
     def _update_readers(self) -> None:

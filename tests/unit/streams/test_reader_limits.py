@@ -17,6 +17,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.identifiers import build_receipt, get_segment_members
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
+from nobleflow.streams.caller import Caller
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
 from nobleflow.streams.reader import GUARANTEED_READERS_PER_RECEIPT, MAX_EXTRA_READERS
 from nobleflow.streams.reader_registry import ReaderRegistry
@@ -112,7 +113,8 @@ def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
         wallet_id="alice", key_id="key", model="model", generation_request=b"", prompt_token_estimate=1, max_tokens=1
     )
     state = StreamState(Open(0, "receipt", 0, request), store)
-    subscriptions = Subscriptions(SimpleNamespace(outbox=outbox, reader_grants=GrantTable(), token_store=store), state)
+    context = SimpleNamespace(outbox=outbox, reader_grants=GrantTable(), token_store=store)
+    subscriptions = Subscriptions(context, state, Caller(state, 300, float, 0))
     subscriptions.set_vocabulary(get_simulated_vocabulary())
     for reader_id in [*range(MAX_READERS_PER_RECEIPT + 1), 0]:
         message = Subscribe("receipt", reader_id, None, 0, needs_info=True, is_paused=False)
