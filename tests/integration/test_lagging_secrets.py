@@ -203,7 +203,7 @@ async def test_stream_that_a_retirement_cancels_pays_only_a_worker_that_renewed(
 async def test_leak_that_is_first_reported_at_retire_is_refused(tmp_path: Path) -> None:
     path = tmp_path / "secrets.json"
     await run_command("secrets", "generate", path)
-    command = "secrets", "rotate", path, "--kind", "signing", "--force", "--step"
+    command = "secrets", "rotate", path, "--kind", "signing", "--force", "--no-permanent", "--step"
     for step in ("add", "promote"):
         await run_command(*command, step)
     await run_command(*command, "retire", "--leaked", expected_code=2)

@@ -296,5 +296,5 @@ async def test_secrets_rotate_under_a_running_stream(start_probe: ProbeFactory) 
     assert await probe.create_stream(5, router=cluster.routers[2]).wait_for_end() == build_done(5)
     await stream.wait_for_new_tokens()
 
-    await run_command(*rotate, "--kind", "signing", "--step", "retire")
+    await run_command(*rotate, "--kind", "signing", "--step", "retire", "--data-dir", cluster.config.directory)
     await wait_for_status_code(probe, cluster.routers[0], "/v1/wallet", probe.wallet.api_key, 401)

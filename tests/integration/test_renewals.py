@@ -23,7 +23,9 @@ def get_path_option(node, name: str) -> Path:
 
 
 async def rotate_signing_secret(probe: Probe, step: str, *options: str) -> None:
+    """Without `options`, `retire` changes only the file, from which the routers must then learn of it."""
     secrets_file = probe.cluster.secrets_file
+    options = options or (("--no-permanent",) if step == "retire" else ())
     await run_command("secrets", "rotate", secrets_file, "--kind", "signing", "--step", step, "--force", *options)
     probe.wallet = probe.wallet._replace(
         api_key=sign_api_key(read_secrets(secrets_file), probe.wallet.wallet_id, "key")

@@ -3,7 +3,6 @@
 import contextlib
 
 import pytest
-from msgspec.structs import replace
 
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.network.certificates import CertificateInstaller
@@ -12,16 +11,6 @@ from nobleflow.network.tls import create_operator_context, create_server_context
 from tests.certificates import create_certificates
 from tests.known_issues.setup_checks import check_setup
 from tests.unit.network.test_certificates import renew_certificate
-from tests.unit.router.test_secrets_sync import BASE, NEW, OLD, compare_files
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-3: without the ledger, a majority decides")
-async def test_operations_3_two_routers_that_missed_a_rotation_refuse_the_retired_secret():
-    own_file, *peer_files = (replace(BASE, signing_secrets=[secret]) for secret in (OLD, OLD, NEW))
-
-    secrets, _ = await compare_files(own_file, *peer_files)
-
-    assert OLD not in secrets.signing_secrets
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="runbook-2: without tls_ca_file, no authority is known")

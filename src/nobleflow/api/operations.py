@@ -93,6 +93,10 @@ class DrainResult(Struct):
     state: RouterState
 
 
+class RevocationReport(Struct):
+    unconfirmed_router_ids: list[str]
+
+
 class SegmentMember(Struct):
     router_id: str | None
     """None for a router that the cluster has forgotten."""

@@ -12,9 +12,11 @@ from nobleflow.cli.account_options import (
     TransferIdOption,
     declare_id_option,
 )
+from nobleflow.cli.admin_client import AdminAccess
 from nobleflow.cli.common import CommandError, ForceOption, JsonOption, print_record, print_records
 from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
+from nobleflow.cli.revocations import confirm_revocation
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.credentials import generate_id, sign_api_key
 from nobleflow.protocol.ledger import (
@@ -120,6 +122,7 @@ def create_key(ledger: LedgerAccess, wallet_id: IdArgument, as_json: JsonOption 
 @expand_option_groups
 def revoke_key(
     ledger: LedgerAccess,
+    admin: AdminAccess,
     wallet_id: IdArgument,
     key_id: IdArgument,
     force: ForceOption = False,
@@ -129,6 +132,7 @@ def revoke_key(
     if not force:
         typer.confirm(f"Revoke {key_id=} of {wallet_id=} permanently?", abort=True, err=True)
     ledger.execute(RevokeKey(wallet_id, key_id))
+    confirm_revocation(admin, ("key", wallet_id, key_id))
     print_record({"wallet_id": wallet_id, "key_id": key_id, "is_revoked": True}, as_json=as_json)
 
 

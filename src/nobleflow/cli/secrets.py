@@ -8,11 +8,13 @@ import typer
 
 from nobleflow.cli.common import (
     DEFAULT_DATA_DIR,
+    AllowPlaintextOption,
     CommandError,
     DataDirOption,
     ForceOption,
     JsonOption,
     LedgerAddressesOption,
+    RouterUrlOption,
     TlsCaFileOption,
     print_record,
 )
@@ -101,12 +103,18 @@ def rotate_secret(
         bool, typer.Option("--leaked", help="The old signing secret has leaked, so renew no credential that it signed.")
     ] = False,
     permanent: Annotated[
-        bool,
-        typer.Option("--permanent", help="Record the signing secret's retirement in the ledger, for absent routers."),
-    ] = False,
+        bool | None,
+        typer.Option(
+            help="By default, a signing secret's retirement is recorded in the ledger, and every router must confirm "
+            "it. --no-permanent changes only the file.",
+            show_default=False,
+        ),
+    ] = None,
     data_dir: DataDirOption = DEFAULT_DATA_DIR,
     ledger_addresses: LedgerAddressesOption = None,
+    router_url: RouterUrlOption = None,
     tls_ca_file: TlsCaFileOption = None,
+    allow_plaintext: AllowPlaintextOption = False,
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -114,7 +122,9 @@ def rotate_secret(
     secrets: Secrets | LedgerSecrets
     if leaked and kind != SecretKind.SIGNING:
         raise ConfigError(f"--leaked applies only to --kind signing, not to {kind}")
-    if permanent and (kind, step) != (SecretKind.SIGNING, RotationStep.RETIRE):
+    retires_signing_secret = (kind, step) == (SecretKind.SIGNING, RotationStep.RETIRE)
+    permanent = retires_signing_secret if permanent is None else permanent
+    if permanent and not retires_signing_secret:
         raise ConfigError(f"--permanent applies only to --kind signing --step retire, not to {kind} and {step}")
     if kind == SecretKind.LEDGER:
         secrets = read_ledger_secrets(secrets_file)
@@ -146,15 +156,21 @@ def rotate_secret(
             if kind == SecretKind.SIGNING:
                 typer.echo("`nobleflow volunteer list --old-credentials` names the workers at risk.", err=True)
                 if not permanent:
-                    typer.echo("Without --permanent, routers that miss this rotation may keep the secret.", err=True)
+                    typer.echo("With --no-permanent, routers that miss this rotation may keep the secret.", err=True)
             typer.confirm(f"Whatever relies on the old {kind} secret will be refused. Continue?", abort=True, err=True)
         if permanent:  # Before the file changes, so that the step can be repeated after a failure.
-            require_extra("router", "--permanent")
+            require_extra("router", "retiring a signing secret")
+            from nobleflow.cli.admin_client import AdminAccess
             from nobleflow.cli.ledger_access import LedgerAccess
+            from nobleflow.cli.revocations import confirm_revocation
 
             ledger = LedgerAccess(data_dir, ledger_addresses, secrets_file, tls_ca_file)
-            for secret in entries[1:]:
-                ledger.execute(RetireSecret(compute_secret_id(secret), compute_secret_id(entries[0])))
+            admin = AdminAccess(data_dir, router_url, None, secrets_file, tls_ca_file, allow_plaintext)
+            successor_id, *retired_ids = map(compute_secret_id, entries)
+            for secret_id in retired_ids:
+                ledger.execute(RetireSecret(secret_id, successor_id))
+            for secret_id in retired_ids:
+                confirm_revocation(admin, ("retired", secret_id, successor_id))
         del entries[1:]
     if kind == SecretKind.SIGNING and isinstance(secrets, Secrets):
         secrets.is_signing_secret_leaked = (leaked or secrets.is_signing_secret_leaked) and step != RotationStep.RETIRE

@@ -29,6 +29,7 @@ from nobleflow.cli.common import (
 )
 from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
+from nobleflow.cli.revocations import confirm_revocation
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, HIGHEST_MAX_SLOTS, generate_id, sign_worker_credential
 from nobleflow.protocol.ledger import (
     GetWorkerAccounts,
@@ -69,6 +70,7 @@ def enroll_volunteer(
 @expand_option_groups
 def reissue_credential(
     ledger: LedgerAccess,
+    admin: AdminAccess,
     worker_id: IdArgument,
     credential_id: Annotated[str | None, declare_id_option("To repeat a reissue. Default: a random one.")] = None,
     max_slots: MaxSlotsOption = DEFAULT_MAX_SLOTS,
@@ -84,17 +86,23 @@ def reissue_credential(
     # A worker reads the text output as its credential file, so that has no further field.
     record = {"worker_id": worker_id, "credential": credential}
     print_record(record | {"credential_id": credential_id} if as_json else record, as_json=as_json)
+    confirm_revocation(admin, ("issued", worker_id, credential_id))  # The new one is valid even if this fails.
 
 
 @volunteer_app.command("revoke")
 @expand_option_groups
 def revoke_volunteer(
-    ledger: LedgerAccess, worker_id: IdArgument, force: ForceOption = False, as_json: JsonOption = False
+    ledger: LedgerAccess,
+    admin: AdminAccess,
+    worker_id: IdArgument,
+    force: ForceOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Disconnect a worker and refuse its id permanently. It keeps its earnings."""
     if not force:
         typer.confirm(f"Revoke {worker_id=} permanently?", abort=True, err=True)
     ledger.execute(RevokeWorker(worker_id))
+    confirm_revocation(admin, ("worker", worker_id, ""))
     print_record({"worker_id": worker_id, "is_revoked": True}, as_json=as_json)
 
 

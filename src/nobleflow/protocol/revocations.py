@@ -21,10 +21,16 @@ CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
 UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
-RevocationEntry = tuple[
-    Literal["key", "worker", "issued", "replaced", "leaked", "renewed", "retired", "segment"], str, str
-]
+RevocationKind = Literal["key", "worker", "issued", "replaced", "leaked", "renewed", "retired", "segment"]
+RevocationEntry = tuple[RevocationKind, str, str]
 """A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id."""
+
+
+def describe_unconfirmed_revocation(router_ids: list[str]) -> str:
+    return (
+        f"the ledger has recorded the revocation, but {router_ids=} have not confirmed it and may still accept the "
+        "credential; repeat it once they are back, or after `nobleflow drain` has retired those that are stopped"
+    )
 
 
 class RevocationList:
@@ -95,6 +101,13 @@ class RevocationList:
                 self.released_segment_ids.add(bytes.fromhex(account_id))
             elif kind == "issued":
                 self._issued_ids.setdefault(account_id, []).append(credential_id)
+
+    def find_entry_index(self, entry: RevocationEntry) -> int | None:
+        """Return its index in `entries`. A reissue that a later one has replaced counts as present."""
+        kind, worker_id, credential_id = entry
+        if kind == "issued" and entry not in self._entry_set:
+            entry = "replaced", worker_id, credential_id
+        return self.entries.index(entry) if entry in self._entry_set else None
 
     def is_key_revoked(self, wallet_id: str, key_id: str) -> bool:
         return ("key", wallet_id, key_id) in self._entry_set

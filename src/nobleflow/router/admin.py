@@ -4,11 +4,13 @@ import asyncio
 import time
 from collections.abc import Callable
 
+import msgspec
+
 from nobleflow.api.authentication import authorize_admin, authorize_metrics
 from nobleflow.api.context import ApiContext
 from nobleflow.api.http.messages import Response
 from nobleflow.api.ledger_calls import call_ledger
-from nobleflow.api.operations import DrainResult
+from nobleflow.api.operations import DrainResult, RevocationReport
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, Route
 from nobleflow.cluster.interface import ProcessInfo
@@ -20,6 +22,7 @@ from nobleflow.protocol.identifiers import (
     build_process_id,
 )
 from nobleflow.protocol.ledger import ListWorkerAccounts
+from nobleflow.protocol.revocations import RevocationEntry
 from nobleflow.router.cluster_status import ProcessReport, build_cluster_status
 from nobleflow.router.metrics import CONTENT_TYPE, format_metrics
 from nobleflow.router.peer_calls import (
@@ -66,6 +69,7 @@ class AdminApi:
             Route("GET", "/metrics", self._export_metrics),
             Route("GET", "/admin/status", self._get_cluster_status),
             Route("GET", "/admin/workers", self._list_workers),
+            Route("GET", "/admin/revocation", self._confirm_revocation),
             Route("POST", "/admin/routers/{router_id}/drain", self._drain_router),
             Route("DELETE", "/admin/routers/{router_id}", self._retire_router),
             *SegmentAdminApi(self._context, self._caller).list_routes(),
@@ -149,6 +153,15 @@ class AdminApi:
             build_worker_page(query, accounts, answers, self._histories.find_quarantined_workers())
         )
 
+    async def _confirm_revocation(self, request: Request) -> Response:
+        authorize_admin(request)
+        values = [request.head.query.get(name) for name in ("kind", "subject_id")]
+        try:
+            entry = msgspec.convert([*values, request.head.query.get("credential_id", "")], RevocationEntry)
+        except msgspec.ValidationError as error:
+            raise RequestError("invalid", f"kind and subject_id must name a revocation: {error}") from None
+        return build_json_response(RevocationReport(await self._context.find_unconfirmed_routers(entry)))
+
     async def _drain_router(self, request: Request) -> Response:
         authorize_admin(request)
         router_id = request.path_parameters["router_id"]
@@ -165,20 +178,18 @@ class AdminApi:
         process_ids = [
             info.process_id for info in self._list_processes(only_alive=False) if info.router_id == router_id
         ]
-        if not process_ids and not await self._retire_forgotten_router(router_id):
-            raise RequestError("not_found", f"{router_id=} is not a live router, nor one that is down")
         if any(await self._collect_statuses(process_ids)):
             raise RequestError("invalid", f"{router_id=} is running; drain it first")
+        # Gossip carries no retirement to a process that has forgotten the router.
+        alive_ids = [info.process_id for info in self._list_processes(only_alive=True)]
+        answers = await self._caller.call_processes(alive_ids, RetireRouter(router_id))
+        was_forgotten = any(isinstance(item, ForgottenRouters) and router_id in item.router_ids for item in answers)
+        if not (process_ids or was_forgotten):
+            if None in answers:
+                raise RequestError("unavailable", "a router did not answer; repeat the request")
+            raise RequestError("not_found", f"{router_id=} is not a live router, nor one that is down")
         self._membership.retire_router(router_id)
         return build_json_response(DrainResult(router_id, "down"))
-
-    async def _retire_forgotten_router(self, router_id: str) -> bool:
-        """Return whether any process had forgotten the router without its retirement."""
-        process_ids = [info.process_id for info in self._list_processes(only_alive=True)]
-        answers = await self._caller.call_processes(process_ids, RetireRouter(router_id))
-        if None in answers:
-            raise RequestError("unavailable", "a router did not answer; repeat the request")
-        return any(isinstance(answer, ForgottenRouters) and router_id in answer.router_ids for answer in answers)
 
     async def _get_local_statuses(self) -> dict[int, ProcessStatus | None]:
         """Health checks need no credential, so a flood of requests must not multiply into calls to every process."""

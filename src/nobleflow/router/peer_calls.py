@@ -30,7 +30,7 @@ class StartDrain(Struct, tag=True):
 
 
 class RetireRouter(Struct, tag=True):
-    """Record that a router which gossip has forgotten is removed. Answered with the routers from before that."""
+    """Record that a router which gossip has forgotten is removed. The answer is the list before that."""
 
     router_id: str
 
@@ -87,12 +87,27 @@ class RevocationPage(Struct, tag=True):
     has_ledger: bool
 
 
+class CheckRevocation(Struct, tag=True):
+    entry: RevocationEntry
+
+
+class RevocationStatus(Struct, tag=True):
+    is_confirmed: bool
+    """The sender enforces the revocation, and has it on its disk."""
+    router_id: str
+    process_ids: list[ProcessId]
+    """Of the sender's router, running or not."""
+    known_router_ids: list[str]
+    """Every router of which the sender has heard, and that no operator has retired."""
+
+
 class GetSecretVersions(Struct, tag=True):
     pass
 
 
 Request = (
     PullRevocations
+    | CheckRevocation
     | GetSecretVersions
     | ListWorkers
     | GetStatus
@@ -103,7 +118,16 @@ Request = (
     | GetInventory
     | StoreTombstones
 )
-Answer = RevocationPage | SecretVersions | ConnectedWorkers | ProcessStatus | SegmentCopy | Inventory | ForgottenRouters
+Answer = (
+    RevocationPage
+    | RevocationStatus
+    | SecretVersions
+    | ConnectedWorkers
+    | ProcessStatus
+    | SegmentCopy
+    | Inventory
+    | ForgottenRouters
+)
 
 
 class PeerCall(Struct, array_like=True, tag="call"):

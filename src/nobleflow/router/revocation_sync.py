@@ -53,6 +53,11 @@ class RevocationSync:
         has_ledger = time.monotonic() < self._ledger_confirmed_at + LEDGER_SILENCE_SECONDS + SYNC_INTERVAL_SECONDS
         return RevocationPage(self._info.boot_id, page, start + len(page), len(entries), self._is_loaded(), has_ledger)
 
+    def has_stored_entry(self, entry: RevocationEntry) -> bool:
+        """Return whether the next boot has `entry` too, even if it reaches neither the ledger nor a router with it."""
+        index = self._revocations.find_entry_index(entry)
+        return index is not None and index < (self._stored_count or 0)
+
     def has_peer_with_ledger(self) -> bool:
         """It is known only while the ledger does not answer this process."""
         return time.monotonic() < self._peer_had_ledger_at + CONFIRMATION_LIFETIME_SECONDS

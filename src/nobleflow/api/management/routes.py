@@ -15,6 +15,7 @@ from nobleflow.protocol import ledger
 from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_worker_credential
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKind, UnixSeconds, WorkerAccount
+from nobleflow.protocol.revocations import RevocationEntry, describe_unconfirmed_revocation
 
 _SEARCH_TIMEOUT_SECONDS = 20.0
 
@@ -81,6 +82,7 @@ async def create_key(context: ApiContext, wallet_id: Identifier, body: documents
 async def revoke_key(context: ApiContext, wallet_id: Identifier, key_id: Identifier) -> documents.Revoked:
     """Revoke an API key permanently, and cancel its open streams."""
     await call_ledger(context, ledger.RevokeKey(wallet_id, key_id))
+    await _confirm_revocation(context, ("key", wallet_id, key_id))
     return documents.Revoked(is_revoked=True)
 
 
@@ -120,6 +122,7 @@ async def get_volunteer(context: ApiContext, worker_id: Identifier) -> WorkerAcc
 async def revoke_volunteer(context: ApiContext, worker_id: Identifier) -> documents.Revoked:
     """Disconnect a worker and refuse its id permanently. It keeps its earnings."""
     await call_ledger(context, ledger.RevokeWorker(worker_id))
+    await _confirm_revocation(context, ("worker", worker_id, ""))
     return documents.Revoked(is_revoked=True)
 
 
@@ -132,6 +135,7 @@ async def reissue_credential(
     # A replaced id is a repeat. A restored ledger may lack it, and would take it as the newest.
     if not context.revocations.is_credential_replaced(worker_id, credential_id):
         await call_ledger(context, ledger.ReissueCredential(worker_id, credential_id))
+    await _confirm_revocation(context, ("issued", worker_id, credential_id))
     return _issue_credential(context, worker_id, credential_id, body.max_slots)
 
 
@@ -192,6 +196,11 @@ async def list_transfers(
     """List deposits, refunds, payouts and clawbacks, the newest first. `before` is the last sequence received."""
     page = await call_ledger(context, ledger.ListTransfers(account_id, kind, before, limit))
     return documents.TransferList(page.transfers)
+
+
+async def _confirm_revocation(context: ApiContext, entry: RevocationEntry) -> None:
+    if router_ids := await context.find_unconfirmed_routers(entry):
+        raise RequestError("unavailable", describe_unconfirmed_revocation(router_ids))
 
 
 async def _load_wallet(context: ApiContext, wallet_id: str) -> ManagedWallet:
