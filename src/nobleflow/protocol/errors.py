@@ -25,11 +25,21 @@ class RequestError(Exception):
     """A refusal of one request. `unavailable` is retryable and never the end of a stream."""
 
     def __init__(
-        self, code: ErrorCode, message: str, parameter: str | None = None, *, router_urls: Sequence[str] = ()
+        self,
+        code: ErrorCode,
+        message: str,
+        parameter: str | None = None,
+        *,
+        router_urls: Sequence[str] = (),
+        retry_after_seconds: int | None = None,
     ) -> None:
-        """`router_urls` are those of other routers that can serve the stream."""
+        """`router_urls` are those of other routers that can serve the stream.
+
+        `retry_after_seconds` replaces the status's usual `Retry-After` on the OpenAI routes.
+        """
         super().__init__(message)
         self.code: ErrorCode = code
         self.message = message
         self.parameter = parameter
         self.router_urls = router_urls
+        self.retry_after_seconds = retry_after_seconds

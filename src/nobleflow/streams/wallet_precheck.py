@@ -113,5 +113,7 @@ def _predict_refusal(request: NewStream, wallet: WalletInfo | None) -> ReserveSt
     if wallet.concurrency_limit is not None and wallet.open_reservation_count >= wallet.concurrency_limit:
         return "concurrency_limit"
     if wallet.available < _get_required_credits(request):
-        return "insufficient_balance"
+        # An SDK does not retry a 402, and the call's own earlier attempt may hold the credits.
+        is_temporary = request.attempt_index and wallet.balance >= _get_required_credits(request)
+        return "concurrency_limit" if is_temporary else "insufficient_balance"
     return None

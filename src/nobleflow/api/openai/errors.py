@@ -13,12 +13,15 @@ _ERROR_TYPES = {401: "authentication_error", 402: "insufficient_quota", 429: "ra
 
 
 class OpenAiError(Exception):
-    def __init__(self, status: int, code: str, message: str, parameter: str | None = None) -> None:
+    def __init__(
+        self, status: int, code: str, message: str, parameter: str | None = None, retry_after_seconds: int | None = None
+    ) -> None:
         super().__init__(message)
         self.status = status
         self.code = code
         self.message = message
         self.parameter = parameter
+        self.retry_after_seconds = retry_after_seconds
 
     def build_document(self) -> dict[str, dict[str, str | None]]:
         error_type = _ERROR_TYPES.get(self.status, "invalid_request_error" if self.status < 500 else "server_error")
@@ -26,7 +29,10 @@ class OpenAiError(Exception):
         return {"error": {**fields, "type": error_type, "param": self.parameter}}
 
     def build_response(self) -> Response:
-        return build_json_response(self.build_document(), self.status)
+        response = build_json_response(self.build_document(), self.status)
+        if self.retry_after_seconds is not None:
+            response.headers["Retry-After"] = str(self.retry_after_seconds)
+        return response
 
 
 def build_error_event(code: str, message: str, router_urls: Sequence[str]) -> dict[str, dict[str, object]]:
@@ -43,4 +49,6 @@ def convert_refusal(error: RequestError) -> OpenAiError:
         code = "context_length_exceeded"
         message = f"This model's maximum context length is {error.context_tokens} tokens ({code}): {error.message}"
         return OpenAiError(400, code, message, error.parameter)
-    return OpenAiError(ERROR_STATUSES[error.code], error.code, error.message, error.parameter)
+    return OpenAiError(
+        ERROR_STATUSES[error.code], error.code, error.message, error.parameter, error.retry_after_seconds
+    )
