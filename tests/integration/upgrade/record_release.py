@@ -57,17 +57,28 @@ class Recorder:
         self.streams[name] = self.probe.resume_stream(response.document["id"])
         await self.streams[name].wait_for_end()
 
-    async def start_chat(self, name, **fields):
+    async def start_chat(self, name, *, is_keyless=False, **fields):
         path, body = "/v1/chat/completions", {"model": self.probe.cluster.model, "stream": True, **fields}
-        headers = {"Authorization": f"Bearer {self.probe.wallet.api_key}", "Idempotency-Key": name}
+        headers = {"Authorization": f"Bearer {self.probe.wallet.api_key}"}
+        headers |= {"X-Stainless-Retry-Count": "0"} if is_keyless else {"Idempotency-Key": name}
         async with self.probe.session.post(
             self.probe.cluster.router_urls[0] + path, json=body, headers=headers
         ) as reply:
             while not (line := await reply.content.readline()).startswith(b"data: "):
                 pass
-        self.cases[name] = {"path": path, "body": body}
-        self.streams[name] = self.probe.resume_stream(json.loads(line.removeprefix(b"data: "))["id"])
-        await self.streams[name].wait_for_new_tokens()
+            self.cases[name] = {"path": path, "body": body, "is_keyless": is_keyless}
+            self.streams[name] = self.probe.resume_stream(json.loads(line.removeprefix(b"data: "))["id"])
+            await self.streams[name].wait_for_new_tokens()
+
+    async def record_deleted_response(self):
+        cluster = self.probe.cluster
+        probe = Probe(cluster, await cluster.create_wallet(BALANCE), BALANCE)
+        body = {"model": cluster.model, "input": "Forget this.", "max_output_tokens": 16}
+        receipt = (await probe.send_request("POST", "/v1/responses", json=body)).document["id"]
+        await probe.wait_for_settlement(receipt)
+        assert (await probe.send_request("DELETE", f"/v1/responses/{receipt}")).status == 200
+        self.accounts["deleted"] = {"receipt": receipt, "api_key": probe.wallet.api_key}
+        await probe.close()
 
     async def record_finished_streams(self, prefix):
         chat = {"messages": MESSAGES, "max_tokens": 300}
@@ -158,6 +169,8 @@ class Recorder:
         await self.record_settlements()
 
         other_probe = await self.record_accounts()
+        if sys.argv[1] >= "0.4.0":
+            await self.record_deleted_response()
         unread = await other_probe.start_stream(1000)
         await unread.disconnect()
         self.accounts["unread"] = {"receipt": unread.receipt, "texts": unread.texts}
@@ -166,6 +179,8 @@ class Recorder:
         await wait_until(lambda: HALF_CHARACTER_TEXT in reading.texts or len(reading.texts) > 250)
         await self.start_native("open-background", OPEN_MAX_TOKENS, background=True)
         await self.start_chat("open-stop", messages=MESSAGES, max_tokens=150, stop=["never written"])
+        if sys.argv[1] >= "0.4.0":
+            await self.start_chat("open-keyless", is_keyless=True, messages=MESSAGES, max_tokens=150)
         unsettled = await self.start_native("ended-unsettled", 40)
         await cluster.kill(cluster.ledger_nodes)
         other_probe.create_stream(9, idempotency_key="unaccepted")

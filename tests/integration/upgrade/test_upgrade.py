@@ -52,7 +52,8 @@ async def verify_case(probe: Probe, name: str, case: Document) -> Stream:
         url = f"{probe.cluster.router_urls[1]}/v1/streams/{stream.receipt}"
         async with probe.session.get(url, params={"resume_token": case["resume_token"]}) as response:
             assert response.status == 200 and "event: done" in await response.text(), name
-    await repeat_request(probe, name, case)
+    if not case.get("is_keyless"):
+        await repeat_request(probe, name, case)
     return stream
 
 
@@ -63,6 +64,9 @@ async def verify_accounts(probe: Probe, accounts: Document) -> Stream:
     assert (wallet.deposited, wallet.concurrency_limit) == (probe.initial_balance, 2)
     assert (await ledger.execute(ListRevocations())).worker_ids == ["revoked-worker"]
     assert (await probe.send_request("GET", "/v1/wallet", token=accounts["revoked_api_key"])).status == 401
+    if deleted := accounts.get("deleted"):
+        for path in (f"/v1/responses/{deleted['receipt']}", f"/v1/streams/{deleted['receipt']}"):
+            assert (await probe.send_request("GET", path, token=deleted["api_key"])).status == 404
 
     receipt, texts = accounts["unread"]["receipt"], accounts["unread"]["texts"]
     await probe.wait_for_settlement(receipt)
@@ -87,7 +91,7 @@ async def verify_stored_prompts(probe: Probe, cases: Document) -> None:
 
 
 @pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 async def test_data_of_an_earlier_release_opens_whole(
     start_cluster: ClusterFactory, allocate_port, tmp_path, monkeypatch, release: str, ledger: str, process_count: int
 ) -> None:
