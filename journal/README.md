@@ -86,6 +86,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 |---|---|
 | [First working version](first-working-version.md) | The baseline commit and its test results |
 | [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the runs of the peak on many machines |
+| [Earlier figures](earlier-figures.md) | The runs of 0.2.0 to 0.4.0, which are the baselines of later work |
 | [The journal at scale](journal-at-scale.md) | Quiet segments, lookups, the rate of a catch-up, and who takes over |
 | [Simulator](simulator.md) | A whole cluster under seeded faults |
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |

@@ -14,7 +14,7 @@ that had left the cache since the stream's previous token. The goal was half of 
 | The [second](#the-second-pass-fewer-ticks-and-less-in-each), with a new HTTP server and cheaper requests (5b653c5) | 25.7 | 15.1 | 13.0 |
 
 The third round of the last series was slower for no known reason: 16.5 and 15.6, while 0.1.0 had its best run.
-[Performance](../docs/performance.md#cpu-and-latency) has every run. The first new load generator alone lowered a server's figure by
+[Earlier figures](earlier-figures.md#cpu-and-latency) has every run. The first new load generator alone lowered a server's figure by
 4 to 9%, and the second somewhat more, so part of the gain is not the router's. On a virtual machine the second pass gave
 18.4 and 15.4 µs against 21.4 and 24.2 in alternating runs.
 
