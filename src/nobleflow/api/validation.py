@@ -60,6 +60,7 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     presence_penalty: Penalty | None = None
     repetition_penalty: Annotated[float, Meta(gt=0, le=10)] | None = None
     stop: StopStrings | None = None
+    service_tier: str | None = None
 
 
 def parse_offset(name: str, value: str) -> int:

@@ -220,7 +220,8 @@ class WorkerAgent:
     def _has_free_slot(self, *, is_standby: bool) -> bool:
         profile = self._generator.profile
         standby_count = is_standby + sum(job.holds_slot and job.may_use_standby_slot for job in self.jobs.values())
-        return self.used_slot_count < profile.slot_count + min(standby_count, profile.standby_slot_count)
+        extra_count = min(standby_count, profile.standby_slot_count) + profile.extra_sequence_count
+        return self.used_slot_count < profile.slot_count + extra_count
 
     def _extend_job(self, frame: Extend) -> None:
         job = self.jobs.get(frame.receipt)

@@ -69,6 +69,8 @@ class GeneratorProfile(Struct, frozen=True):
     decode_tokens_per_second: float
     prefill_chunk_tokens: int
     standby_slot_count: int = 0
+    extra_sequence_count: int = 0
+    """Jobs beyond the slots, which the generator refuses if its memory is short. Hello does not declare them."""
 
 
 class GeneratorListener(Protocol):

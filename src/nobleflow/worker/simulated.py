@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 from random import Random
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work, count_prefill_tokens
+from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest, compute_prefill_work, count_prefill_tokens
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
+from nobleflow.worker.simulated_cache import CacheHit, ContextCache
 from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
 
 BATCH_COST_RATIO = 0.15
@@ -18,6 +19,10 @@ MAX_CATCH_UP_SECONDS = 0.25
 
 def get_prefill_seconds(token_count: int, prefill_tokens_per_second: float) -> float:
     return compute_prefill_work(token_count) / prefill_tokens_per_second
+
+
+def _count_current_tokens(job: Job) -> int:
+    return job.context_token_count + len(job.token_ids)
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +42,12 @@ class SimulatedJob:
     chunk_count: int = 0
     chunked_token_count: int = 0
     """The tokens of the current prefill so far, and the chunks that they would need without a time limit."""
+    cache_hit: CacheHit | None = None
+    """None if the generator has no cache."""
+    pending_copy_seconds: float = 0.0
+    copy_seconds: float = 0.0
+    """The part of `prefill_seconds` that saved and restored contexts."""
+    has_left_entry: bool = False
 
 
 class SimulatedBackEnd:
@@ -65,8 +76,13 @@ class SimulatedGenerator:
         random: Random,
         get_answer_length: Callable[[GenerationRequest], int] = get_default_answer_length,
         record_job: Callable[[SimulatedJob], None] = lambda _: None,
+        cache: ContextCache | None = None,
+        slot_token_count: int = SIMULATED_MODEL.context_tokens,
     ) -> None:
-        """`get_answer_length` must depend on the prompt alone. `record_job` receives each job when it is removed."""
+        """`get_answer_length` must depend on the prompt alone. `record_job` receives each job when it is removed.
+
+        Extra sequences share the memory of the slots, which is `slot_token_count` tokens each.
+        """
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
@@ -77,6 +93,8 @@ class SimulatedGenerator:
         self._random = random
         self._get_answer_length = get_answer_length
         self._record_job = record_job
+        self._cache = cache
+        self._slot_token_count = slot_token_count
         self._listener: GeneratorListener
         self._jobs: dict[Job, SimulatedJob] = {}
         self._prefilling: list[SimulatedJob] = []
@@ -94,9 +112,16 @@ class SimulatedGenerator:
 
     def prepare_job(self, job: Job) -> None:
         job.prompt_token_count = count_prompt_tokens(job.request)
-        self._jobs[job] = SimulatedJob(job, self._random.getrandbits(63), self._clock.monotonic())
+        if self.profile.extra_sequence_count and not self._has_memory_for(job):
+            self._listener.handle_job_failed(job, "full")
+            return
+        state = SimulatedJob(job, self._random.getrandbits(63), self._clock.monotonic())
+        if self._cache is None:
+            self._jobs[job] = state
+        else:
+            self._add_job_with_cache(self._cache, state)
         self._listener.handle_job_accepted(job)
-        self._queue_prefill(self._jobs[job])
+        self._queue_prefill(state)
 
     def is_preparing_job(self, job: Job) -> bool:
         return True
@@ -123,6 +148,10 @@ class SimulatedGenerator:
             self._queue_prefill(state)
 
     def remove_job(self, job: Job) -> None:
+        if job not in self._jobs:
+            return
+        if self._cache is not None:
+            self._leave_entries(self._cache, removed_job=job)
         state = self._jobs.pop(job)
         for states in (self._prefilling, self._decoding):
             if state in states:
@@ -149,6 +178,56 @@ class SimulatedGenerator:
         else:
             self._due_time = max(self._due_time, now)
             self._timer = self._timers.call_later(self._due_time - now, self._complete_step)
+
+    def _add_job_with_cache(self, cache: ContextCache, state: SimulatedJob) -> None:
+        self._leave_entries(cache)
+        self._jobs[state.job] = state
+        state.cache_hit = cache.take_hit(state.job)
+        state.job.prefill_position = state.cache_hit.token_count
+        cache.displace_entries(self._count_idle_slots())
+        state.pending_copy_seconds = cache.take_save_seconds() + state.cache_hit.restore_seconds
+
+    def _leave_entries(self, cache: ContextCache, removed_job: Job | None = None) -> None:
+        """A finished job frees its slot before it is removed. Nothing observes the cache between two of these calls."""
+        states = [state for state in self._jobs.values() if not state.job.holds_slot]
+        states.sort(key=lambda state: state.emit_times[-1:])
+        for state in states if removed_job is None else [*states, self._jobs[removed_job]]:
+            if not state.has_left_entry:
+                state.has_left_entry = True
+                cache.add_entry(state.job)
+        cache.displace_entries(self._count_idle_slots())
+
+    def _count_idle_slots(self) -> int:
+        jobs = [job for job, state in self._jobs.items() if not state.has_left_entry]
+        standby_slot_count = min(sum(job.may_use_standby_slot for job in jobs), self.profile.standby_slot_count)
+        return max(0, self.profile.slot_count + standby_slot_count - len(jobs))
+
+    def _list_slot_jobs(self) -> list[Job]:
+        return [job for job in self._jobs if job.holds_slot]
+
+    def _count_unused_tokens(self) -> int:
+        used_count = sum(map(_count_current_tokens, self._list_slot_jobs()))
+        return self.profile.slot_count * self._slot_token_count - used_count
+
+    def _has_memory_for(self, new_job: Job) -> bool:
+        jobs = self._list_slot_jobs()
+        if len(jobs) < self.profile.slot_count:
+            return True
+        if new_job.is_standby:
+            return new_job.context_token_count <= self._count_unused_tokens()
+        reserved_count = sum(job.prompt_token_count + job.max_tokens for job in (*jobs, new_job) if not job.is_standby)
+        return reserved_count <= self.profile.slot_count * self._slot_token_count
+
+    def _has_extra_standby(self) -> bool:
+        if not self.profile.extra_sequence_count:
+            return False
+        jobs = self._list_slot_jobs()
+        return len(jobs) > self.profile.slot_count and any(job.is_standby for job in jobs)
+
+    def _stop_excess_standbys(self) -> None:
+        while self._has_extra_standby() and self._count_unused_tokens() < 0:
+            standbys = (job for job in self._jobs if job.is_standby)
+            self._listener.handle_job_failed(min(standbys, key=_count_current_tokens), "full")
 
     def _generate_tokens(self, state: SimulatedJob, token_count: int) -> MutableSequence[int]:
         return generate_tokens(state.job.request, state.job.prefix_token_ids, state.nonce, token_count)
@@ -177,11 +256,20 @@ class SimulatedGenerator:
             step_seconds = (1 + BATCH_COST_RATIO * (job_count - 1)) / self.profile.decode_tokens_per_second
             self._decode_seconds_per_job = step_seconds * self.slowdown_factor / job_count
         if self._prefilling:
-            step_seconds += self._start_chunk(self._prefilling[0])
+            state = self._prefilling[0]
+            step_seconds += self._start_copy(state) if state.pending_copy_seconds else self._start_chunk(state)
         self.step_count += 1
         self.step_end_time = start_time + step_seconds
         self._due_time = start_time + step_seconds * self.slowdown_factor
         self._timer = self._timers.call_later(max(0.0, self._due_time - now), self._complete_step)
+
+    def _start_copy(self, state: SimulatedJob) -> float:
+        """A copy is a chunk without tokens, which no time limit shortens."""
+        seconds, state.pending_copy_seconds = state.pending_copy_seconds, 0.0
+        self._chunk_job, self._chunk_token_count = state, 0
+        state.copy_seconds = seconds * self.slowdown_factor
+        state.prefill_seconds += state.copy_seconds
+        return seconds
 
     def _start_chunk(self, state: SimulatedJob) -> float:
         """Return the duration of the next chunk of `state`. Each chunk that a time limit adds costs a decode step."""
@@ -229,6 +317,8 @@ class SimulatedGenerator:
         else:
             self._timer, self._due_time, self.step_end_time = None, None, 0.0
         self._listener.handle_step(has_tokens, is_urgent or has_finished_job or self._chunk_job is not None)
+        if self.profile.extra_sequence_count:
+            self._stop_excess_standbys()
 
     def _complete_chunk(self, state: SimulatedJob) -> None:
         job = state.job
