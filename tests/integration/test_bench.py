@@ -20,11 +20,13 @@ from nobleflow.bench.history import (
     JobRecord,
     RequestRecord,
     read_global_records,
+    read_run_record,
     read_stream_records,
 )
 from nobleflow.bench.load import chat_api, native_api
 from nobleflow.bench.load.event_stream import EventStreamParser
 from nobleflow.bench.load.events import Tokens
+from nobleflow.bench.load.prompts import PromptMessage
 from nobleflow.bench.topology import PEER_PORT_OFFSET
 from nobleflow.bench.workload import Misbehaviour
 from nobleflow.localcluster.node_factory import build_command
@@ -39,6 +41,13 @@ PUBLIC_REPORT_KEYS = {
     *("server_cpu_microseconds_per_token", "false_handoffs_per_1000_streams", "discarded_worker_time_ratio"),
     *("mean_stream_duration_seconds", "added_latency_seconds", "time_to_first_token_seconds", "stall_seconds"),
 }
+CONVERSATIONS_TABLE = """[conversations]
+continue_shares = [0.8]
+turn_interval_s = { median = 4, sigma = 0.6, min = 0.5, max = 20 }
+message_tokens = { median = 20, sigma = 1, min = 1, max = 200 }
+system_prompt_share = 0.5
+system_prompt_tokens = { median = 100, sigma = 0.5, min = 20, max = 300 }
+"""
 
 
 async def run_bench(name, *arguments, **options):
@@ -122,6 +131,54 @@ async def test_promises_hold_for_hedging_chat_clients_over_tls_among_misbehaving
     )
 
 
+def write_conversation_workload(path):
+    """`mixed-faults` with every field for conversations, caches, priority and reused connections."""
+    text = WORKLOAD_FILE.read_text()
+    for old, new in {
+        "[wallets]": CONVERSATIONS_TABLE + "[wallets]",
+        "[clients]": "[clients]\nrouter_choice = 'wallet_hash'\nconnection_reuse_share = 0.5\npriority_share = 0.2",
+        "[fleet]": "[fleet]\nextra_sequences = 2\ncache = { save_tokens_per_s = 2e4, restore_tokens_per_s = 4e4 }",
+        "slots = 4,": "slots = 4, cache_tokens = 20_000,",
+        'kind = "worker_outage"': 'kind = "worker_outage"\nworker_share = 0.1',
+    }.items():
+        assert old in text
+        text = text.replace(old, new)
+    path.write_text(text)
+    return path
+
+
+@pytest.mark.parametrize("options", [{"api": "native"}, {"api": "chat", "tls": True}], ids=["native", "chat"])
+async def test_later_turns_reuse_the_contexts_of_their_conversations(tmp_path, options):
+    history = tmp_path / "history"
+    workload_file = write_conversation_workload(tmp_path / "workload.toml")
+
+    result = await run_bench("bench", workload_file, load_processes=2, history=history, **options)
+
+    report = read_report(history, result)
+    assert report["later_turn_cache_hit_ratio"] > 0
+    assert 0 < report["copy_worker_time_ratio"] < report["prefill_worker_time_ratio"]
+    assert 0 < report["later_turn_time_to_first_token_seconds"]["count"] < report["measured_streams"]
+    assert report["priority_stall_seconds"]["unaffected"]["count"] > 0
+    requests = {request.get_receipt(): request for request in list_stream_records(history, RequestRecord)}
+    assert any(
+        response.is_connection_reused and response.end for item in requests.values() for response in item.responses
+    )
+    assert any(
+        job.cache_use.token_count > requests[job.cache_use.source_receipt].prompt_token_count + 10
+        for job in list_stream_records(history, JobRecord)
+        if job.cache_use and job.cache_use.token_count and not job.prefix and job.cache_use.source_receipt in requests
+    ), "no cache hit reached into the previous answer"
+
+
+async def test_history_records_the_routers_retention(tmp_path):
+    router_options = ["retention_seconds=90", "resume_window_seconds=80"]
+    result = await run_bench("bench", WORKLOAD_FILE, duration=2, router_option=router_options, history=tmp_path)
+
+    read_report(tmp_path, result)
+    run = read_run_record(tmp_path)
+    assert (run.retention_seconds, run.resume_window_seconds) == (90, 80)
+
+
 async def test_hosts_share_one_schedule_run_their_own_nodes_and_report_their_crashes(allocate_port, tmp_path):
     write_secrets(tmp_path / "secrets.json", generate_secrets())
     description = await run_bench(
@@ -178,7 +235,7 @@ async def test_hosts_share_one_schedule_run_their_own_nodes_and_report_their_cra
 @pytest.mark.parametrize("api", [native_api, chat_api])
 async def test_native_parser_takes_the_token_events_of_a_real_router(cluster, api):
     """If their layout changed, runs would stay correct, but Python would parse every event at twice the cost."""
-    prompt_fields, _ = api.draw_prompt(1, 10)
+    prompt_fields, _ = api.draw_prompt([PromptMessage("user", 1, 10)])
     body = msgspec.json.encode({"model": cluster.model, "max_tokens": 99, "ignore_eos": True, **prompt_fields}).decode()
     reader, writer = await asyncio.open_connection(cluster.routers[0].host, cluster.routers[0].port)
     writer.write(

@@ -13,6 +13,7 @@ from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import Assign, Extend, Move, Ping, Prepare, Report, Stop, Welcome, encode_frame
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.simulated import SimulatedGenerator
+from nobleflow.worker.simulated_cache import ContextCache
 from tests.unit.worker.support import FakeConnection
 
 
@@ -23,7 +24,7 @@ class PlainGenerator(SimulatedGenerator):
 class ScriptedWorker:
     """An agent on virtual time, and a router that sends it random frames."""
 
-    def __init__(self, seed, *, offloads):
+    def __init__(self, seed, *, offloads, has_cache):
         self.now = 100.0
         self.connections, self.records = [], []
         self.native_frame_count = 0
@@ -33,9 +34,13 @@ class ScriptedWorker:
         self._hold_seconds = self._random.choice([0.0, 0.021, 0.061, 0.2])
         self._connection = None
         speeds = self._random.uniform(500, 4000), self._random.uniform(5, 200)
+        slot_count, extra_slots = (2, {"extra_sequence_count": 3}) if has_cache else (4, {"standby_slot_count": 1})
+        cache = ContextCache(host_token_count=3000, save_tokens_per_second=9000, restore_tokens_per_second=20_000)
         shared = {"clock": self, "timers": self._timers}
         self._generator = (LendingGenerator if offloads else PlainGenerator)(
-            GeneratorProfile("model", "fingerprint", 4, *speeds, 512, standby_slot_count=1),
+            GeneratorProfile("model", "fingerprint", slot_count, *speeds, 512, **extra_slots),
+            cache=cache if has_cache else None,
+            slot_token_count=1200,
             random=Random(seed),
             record_job=self.records.append,
             **shared,
@@ -110,7 +115,7 @@ class ScriptedWorker:
         request = GenerationRequest(prompt_token_ids=[7] * random.randint(1, 1500), ignore_eos=True)
         receipt, is_standby = f"job-{random.getrandbits(32)}", random.random() < 0.2
         self._connection.deliver(
-            Prepare(receipt, msgspec.Raw(encode_frame(request)), random.randint(1, 400), [], 0.2, is_standby)
+            Prepare(receipt, msgspec.Raw(encode_frame(request)), random.randint(1, 400), [], 0.2, is_standby, b"scope")
         )
         if not is_standby:
             self._connection.deliver(Assign(receipt, 1, 0, [], 0))
@@ -164,8 +169,9 @@ def split_observations(worker):
 
 
 @pytest.mark.parametrize("seed", range(24))
-def test_offloading_changes_no_frame_and_no_time(seed):
-    plain, offloading = ScriptedWorker(seed, offloads=False), ScriptedWorker(seed, offloads=True)
+@pytest.mark.parametrize("has_cache", [False, True])
+def test_offloading_changes_no_frame_and_no_time(seed, has_cache):
+    plain, offloading = (ScriptedWorker(seed, offloads=offloads, has_cache=has_cache) for offloads in (False, True))
     plain.run(200)
     offloading.run(200)
 

@@ -67,6 +67,9 @@ class ResponseSocket(Socket):
         handle_close: Callable[[], None],
         /,
     ) -> None: ...
+    def attach(
+        self, log: TokenLog, handle_data: Callable[[bytes], None], handle_close: Callable[[], None], /
+    ) -> None: ...
     def detach(self) -> None: ...
 
 class DelayLine:

@@ -7,6 +7,7 @@ work from its own arguments.
 import asyncio
 import contextlib
 import hmac
+import math
 import secrets
 import time
 from collections import defaultdict
@@ -21,7 +22,7 @@ from aiohttp.typedefs import Handler
 from msgspec import Struct
 
 from nobleflow.bench.history import LoadSample
-from nobleflow.bench.settings import BenchError, get_first_error
+from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, get_first_error
 from nobleflow.network.addresses import format_address
 from nobleflow.protocol.credentials import Secrets
 
@@ -30,6 +31,7 @@ BARRIER_TIMEOUT_SECONDS = 900.0
 UNREACHABLE_TIMEOUT_SECONDS = 120.0
 _POLL_TIMEOUT_SECONDS = 10.0
 _CLOCK_SAMPLE_COUNT = 20
+_DRAINING_TEXT = "draining"
 
 
 class CoordinatorLink(NamedTuple):
@@ -43,6 +45,8 @@ class Progress(Struct):
     sample: LoadSample
     open_request_count: int
     counts: dict[str, int]
+    has_job_progress: bool
+    """After `duration_s`: a worker has advanced a job since the previous sample."""
 
 
 class HostRegistration(Struct):
@@ -77,6 +81,7 @@ class Coordinator:
         self._arrivals: defaultdict[str, set[str]] = defaultdict(set)
         self._start_time: float | None = None
         self._failure: str | None = None
+        self._job_progress_at = -math.inf
         self._condition = asyncio.Condition()
         application = web.Application(middlewares=[self._authorize])
         application.add_routes(
@@ -145,9 +150,12 @@ class Coordinator:
         return web.Response(text=repr(self._start_time))
 
     async def _receive_progress(self, request: web.Request) -> web.Response:
+        """Answer with the seconds since any process reported the progress of a job."""
         progress = msgspec.json.decode(await request.read(), type=Progress)
         self.progress[progress.sample.writer_name] = progress
-        return web.Response()
+        if progress.has_job_progress:
+            self._job_progress_at = time.monotonic()
+        return web.Response(text=repr(time.monotonic() - self._job_progress_at))
 
     async def _receive_failure(self, request: web.Request) -> web.Response:
         self._failure = self._failure or await request.text()
@@ -169,7 +177,8 @@ class Coordinator:
                 self._condition.notify_all()
                 await self._condition.wait_for(lambda: self._failure is not None or is_ready())
         except TimeoutError:
-            raise web.HTTPAccepted() from None
+            is_draining = time.monotonic() < self._job_progress_at + DRAIN_TIMEOUT_SECONDS
+            raise web.HTTPAccepted(text=_DRAINING_TEXT if is_draining else "") from None
         if self._failure is not None:
             raise web.HTTPConflict(text=self._failure)
 
@@ -179,6 +188,8 @@ class CoordinatorClient:
 
     def __init__(self, link: CoordinatorLink, participant: str) -> None:
         self.link = link
+        self.job_progress_at = -math.inf
+        """The monotonic time at which a worker of any process last advanced a job after `duration_s`."""
         self._participant = participant
         self._session = aiohttp.ClientSession(
             link.url,
@@ -220,16 +231,19 @@ class CoordinatorClient:
         return await self._send("POST", path, timeout_seconds=expected_wait_seconds + BARRIER_TIMEOUT_SECONDS)
 
     async def send_progress(self, progress: Progress) -> None:
-        await self._send_once("/progress", msgspec.json.encode(progress))
+        if text := await self._send_once("/progress", msgspec.json.encode(progress)):
+            self.job_progress_at = time.monotonic() - float(text)
 
     async def upload_history(self, directory: Path) -> None:
         for path in sorted(directory.glob("*/*.history")):
             await self._send("PUT", f"/history/{path.relative_to(directory)}", path)
 
-    async def _send_once(self, path: str, body: bytes) -> None:
+    async def _send_once(self, path: str, body: bytes) -> str:
+        """Return an empty text if the request failed."""
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with asyncio.timeout(1), self._session.post(path, data=body):
-                pass
+            async with asyncio.timeout(1), self._session.post(path, data=body, raise_for_status=True) as response:
+                return await response.text()
+        return ""
 
     async def _send(
         self, method: str, path: str, body: bytes | Path = b"", timeout_seconds: float = BARRIER_TIMEOUT_SECONDS
@@ -250,4 +264,6 @@ class CoordinatorClient:
             if response.status != 202:
                 raise BenchError(text)
             answered_at = time.monotonic()
+            if text == _DRAINING_TEXT:
+                started_at = answered_at
         raise BenchError(f"{path}: a host is missing after {timeout_seconds:.0f} s")

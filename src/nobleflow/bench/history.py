@@ -30,6 +30,8 @@ from nobleflow.localcluster.incidents import LoopStall, UnplannedExit
 HISTORY_FORMAT_VERSION = 1
 PARTITION_COUNT = 32
 FINGERPRINT_BYTES = 2
+DEFAULT_RESUME_WINDOW_SECONDS = 300.0
+DEFAULT_RETENTION_SECONDS = 600.0
 
 ResponseOutcome = Literal[
     "ended", "error", "disconnected", "closed", "idle_timeout", "malformed", "unfinished", "superseded"
@@ -57,6 +59,9 @@ class RunRecord(Struct, kw_only=True):
     ledger_ids: list[str]
     jitter_seconds: float = 0.0
     """The mean of the exponential delay that is added to each frame of a worker."""
+    resume_window_seconds: float = DEFAULT_RESUME_WINDOW_SECONDS
+    retention_seconds: float = DEFAULT_RETENTION_SECONDS
+    """The routers' settings."""
 
 
 class Record(Struct, array_like=True, gc=False):
@@ -102,6 +107,7 @@ class ResponseRecord(Record, kw_only=True):
     longest_silence_seconds: float = 0.0
     """The longest wait for a byte after the response header, up to `closed_at`. 0 for a slow reader."""
     longest_silence_ended_at: float = 0.0
+    is_connection_reused: bool = False
 
 
 class CancelRecord(Record):
@@ -142,6 +148,10 @@ class RequestRecord(Record, kw_only=True, tag="request"):
     """Set for sampled receipts: when each token arrived on the first connection."""
     flood_name: str | None = None
     """Set for the requests of a misbehaving wallet, which are checked but not measured."""
+    is_priority: bool = False
+    turn_index: int = 0
+    """In its conversation."""
+    system_token_count: int = 0
 
     def get_receipt(self) -> str | None:
         return next((response.receipt for response in self.responses if response.receipt), None)
@@ -151,6 +161,15 @@ class AssignRecord(Record):
     received_at: float
     epoch: int
     next_offset: int
+
+
+class CacheUse(Record):
+    """What a job found in its worker's cache."""
+
+    scope: bytes
+    token_count: int = 0
+    source_receipt: str | None = None
+    """The stream whose job left the reused tokens."""
 
 
 class JobRecord(Record, kw_only=True, tag="job"):
@@ -186,6 +205,10 @@ class JobRecord(Record, kw_only=True, tag="job"):
     generated_token_count: int = 0
     emit_times: ArrivalTimes | None = None
     """Set for sampled receipts: when each token was generated, plus the delay that was injected into its frame."""
+    cache_use: CacheUse | None = None
+    """Set if the worker has a cache and accepted the job."""
+    copy_seconds: float = 0.0
+    """The part of `prefill_seconds` in which contexts were saved or restored."""
 
 
 class ClaimRecord(Record, tag="claim"):

@@ -23,11 +23,17 @@ from nobleflow.bench.coordinator import (
     HostRegistration,
     derive_coordinator_token,
 )
-from nobleflow.bench.history import HistoryWriter, RunRecord, write_run_record
+from nobleflow.bench.history import (
+    DEFAULT_RESUME_WINDOW_SECONDS,
+    DEFAULT_RETENTION_SECONDS,
+    HistoryWriter,
+    RunRecord,
+    write_run_record,
+)
 from nobleflow.bench.load.process import ProcessPlan, run_load_process
 from nobleflow.bench.node_faults import NodeController, NodeFaultInjector, build_fault_record
 from nobleflow.bench.progress import print_progress, print_status
-from nobleflow.bench.schedule import Schedule, build_schedule, build_wallet_id, get_position_index
+from nobleflow.bench.schedule import Schedule, build_schedule, build_wallet_id, divide_requests, get_position_index
 from nobleflow.bench.server_monitor import MonitoredNode, ServerMonitor
 from nobleflow.bench.settings import BenchError, RunSettings, get_first_error
 from nobleflow.network.addresses import format_address
@@ -158,7 +164,7 @@ class _Host:
 
     async def _start_processes(self, schedule: Schedule, id_prefix: str, process_count: int) -> None:
         host_index, host_count = self._options.host_index, self._options.load_host_count
-        requests = schedule.requests[(schedule.requests["position"] * host_count).astype(int) == host_index]
+        requests = divide_requests(schedule.requests, host_index, host_count, process_count)
         workers = [plan for plan in schedule.workers if get_position_index(plan.position, host_count) == host_index]
         wallet_indexes = np.unique(schedule.requests["wallet_index"])[host_index::host_count]
         for index in range(process_count):
@@ -173,7 +179,7 @@ class _Host:
                 coordinator=self._client.link,
                 history_directory=self._options.history_directory,
                 sample_period=max(MIN_SAMPLE_PERIOD, len(schedule.requests) // SAMPLED_STREAM_COUNT),
-                requests=requests[index::process_count],
+                requests=requests[index],
                 workers=workers[index::process_count],
                 initial_balances=dict(zip(own_wallet_indexes.tolist(), own_balances.tolist(), strict=True)),
             )
@@ -207,7 +213,7 @@ class _Host:
                     await asyncio.sleep(5 * _POLL_INTERVAL_SECONDS)
 
     def _record_run(self, schedule: Schedule, history: HistoryWriter) -> None:
-        settings, workload = self._settings, self._settings.workload
+        settings, workload, cluster = self._settings, self._settings.workload, self._settings.cluster
         run = RunRecord(
             workload_name=settings.workload_name,
             seed=workload.seed,
@@ -218,6 +224,8 @@ class _Host:
             router_ids=settings.router_ids,
             ledger_ids=settings.ledger_ids,
             jitter_seconds=workload.fleet.jitter_ms / 1000,
+            resume_window_seconds=cluster.find_router_seconds("resume-window-seconds", DEFAULT_RESUME_WINDOW_SECONDS),
+            retention_seconds=cluster.find_router_seconds("retention-seconds", DEFAULT_RETENTION_SECONDS),
         )
         write_run_record(self._options.history_directory, run)
         print_status(f"{len(schedule.requests):,} requests, {len(schedule.workers):,} workers, seed {workload.seed}")

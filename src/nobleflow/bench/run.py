@@ -4,7 +4,6 @@ from pathlib import Path
 from typing import Any
 
 from nobleflow.bench.checker import check_history
-from nobleflow.bench.checker.runner import DEFAULT_RESUME_WINDOW_SECONDS
 from nobleflow.bench.host import HostOptions, run_host
 from nobleflow.bench.node_faults import HostedNodes
 from nobleflow.bench.progress import print_status
@@ -44,8 +43,7 @@ def evaluate_history(
     directory: Path, workload: Workload, parameters: dict[str, Any], report_paths: list[Path]
 ) -> Report:
     print_status("checking the history")
-    resume_window = parameters.get("router_options", {}).get("resume_window_seconds", DEFAULT_RESUME_WINDOW_SECONDS)
-    result = check_history(directory, resume_window_seconds=float(resume_window))
+    result = check_history(directory)
     measurements = load_measurements(directory)
     report = build_report(
         measurements,

@@ -1,11 +1,7 @@
-"""Every draw of a run, made in advance from the seed: requests, wallets, the fleet and the faults.
-
-Each subject has its own random generator, so editing one section of a workload leaves the other draws unchanged.
-"""
+"""Every draw of a run, made in advance from the seed: requests, wallets, the fleet and the faults."""
 
 import hashlib
 import math
-import zlib
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, get_args
 
@@ -13,24 +9,31 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
+from nobleflow.bench.conversations import draw_turns
+from nobleflow.bench.draws import (
+    create_generator,
+    draw_answer_lengths,
+    draw_arrival_times,
+    draw_values,
+    draw_wallet_indexes,
+    scale_count,
+)
+from nobleflow.bench.wallet_hashing import choose_router_indexes
 from nobleflow.bench.workload import (
     AnyNodeFault,
     AnyWorkerFault,
     Behaviour,
-    Distribution,
+    Clients,
     DropMode,
     Flood,
-    LogNormal,
     NodeFault,
     WorkerClass,
     WorkerDrop,
     WorkerFault,
     Workload,
-    WorkloadError,
 )
 
 BEHAVIOURS: tuple[Behaviour, ...] = get_args(Behaviour)
-MAX_SCHEDULED_ITEMS = 50_000_000
 
 REQUEST_DTYPE = np.dtype(
     [
@@ -47,10 +50,17 @@ REQUEST_DTYPE = np.dtype(
         ("delay_seconds", "f4"),
         ("resets", "?"),
         ("flood_number", "u1"),
+        ("reuses_connection", "?"),
+        ("is_priority", "?"),
+        ("conversation_index", "u4"),
+        ("turn_index", "u4"),
+        ("has_next_turn", "?"),
+        ("system_token_count", "u4"),
     ]
 )
 """`delay_seconds` is that of the duplicate or the resume. For `position`, see `get_position_index`.
-`flood_number` is 0, or counts the workload's floods from 1."""
+`flood_number` is 0, or counts the workload's floods from 1. `turn_index` also counts the turns before time 0, which
+are not sent. `has_next_turn` is set if the schedule holds a later turn of the conversation."""
 
 
 class RequestPlan(NamedTuple):
@@ -69,6 +79,12 @@ class RequestPlan(NamedTuple):
     delay_seconds: float
     resets: bool
     flood_number: int
+    reuses_connection: bool
+    is_priority: bool
+    conversation_index: int
+    turn_index: int
+    has_next_turn: bool
+    system_token_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,6 +133,18 @@ def get_position_index(position: float, count: int) -> int:
     return int(position * count)
 
 
+def divide_requests(requests: NDArray[Any], host_index: int, host_count: int, process_count: int) -> list[NDArray[Any]]:
+    """Return the requests of each load process of a host.
+
+    A later turn repeats the previous answer, so it stays with the first turn that the schedule has of its conversation.
+    """
+    _, indexes, inverse = np.unique(requests["conversation_index"], return_index=True, return_inverse=True)
+    first_indexes = indexes[inverse]
+    is_own = (requests["position"][first_indexes] * host_count).astype(int) == host_index
+    ranks = np.cumsum(is_own & (first_indexes == np.arange(len(requests))))[first_indexes] - 1
+    return [requests[is_own & (ranks % process_count == index)] for index in range(process_count)]
+
+
 def build_wallet_id(id_prefix: str, wallet_index: int) -> str:
     return f"{id_prefix}-{hashlib.blake2s(wallet_index.to_bytes(4), digest_size=8).hexdigest()}"
 
@@ -131,87 +159,70 @@ def build_schedule(
     for flood_number, flood in enumerate(workload.floods, 1):
         rows = _draw_flood_requests(workload, scale, flood)
         rows["index"] += len(requests)
+        rows["conversation_index"] = rows["index"]
         rows["wallet_index"], rows["flood_number"] = len(wallet_balances), flood_number
         requests, wallet_balances = np.append(requests, rows), np.append(wallet_balances, flood.balance_tokens)
+    requests = requests[requests["arrival_time"].argsort(kind="stable")]
+    if workload.clients.router_choice == "wallet_hash":
+        router_indexes = choose_router_indexes(workload, requests, router_ids, len(wallet_balances))
+        requests["position"] = (router_indexes + requests["position"]) / len(router_ids)
     return Schedule(
-        requests=requests[requests["arrival_time"].argsort(kind="stable")],
+        requests=requests,
         wallet_balances=wallet_balances,
         workers=workers,
         node_fault_events=draw_node_faults(workload, router_ids, ledger_ids),
     )
 
 
-def _create_generator(workload: Workload, subject: str) -> Generator:
-    return np.random.default_rng([workload.seed, zlib.crc32(subject.encode())])
-
-
-def _scale_count(name: str, count: float, scale: float) -> int:
-    if not count * scale <= MAX_SCHEDULED_ITEMS:
-        raise WorkloadError(f"{scale=} gives {count * scale:.3g} {name}, and the limit is {MAX_SCHEDULED_ITEMS}")
-    return max(1, round(count * scale))
-
-
-def _draw_values(generator: Generator, distribution: Distribution, count: int) -> NDArray[np.float64]:
-    if not isinstance(distribution, LogNormal):
-        return np.full(count, float(distribution))
-    values = distribution.median * np.exp(distribution.sigma * generator.standard_normal(count))
-    return np.clip(values, distribution.min, distribution.max)
-
-
-def _draw_arrival_times(workload: Workload, scale: float) -> NDArray[np.float64]:
-    """Thin a Poisson process of the highest rate down to the interpolated rate."""
-    generator = _create_generator(workload, "arrivals")
-    point_times, rates = np.array(workload.requests.rate_per_s, float).T
-    highest_rate = rates.max()
-    _scale_count("requests", highest_rate * workload.duration_s, scale)
-    count = generator.poisson(highest_rate * workload.duration_s * scale)
-    times = np.sort(generator.uniform(0, workload.duration_s, count))
-    return np.compress(generator.random(count) * highest_rate < np.interp(times, point_times, rates), times)
+def _create_rows(generator: Generator, arrival_times: NDArray[np.float64]) -> NDArray[Any]:
+    rows = np.zeros(len(arrival_times), REQUEST_DTYPE)
+    rows["index"] = rows["conversation_index"] = np.arange(len(rows))
+    rows["arrival_time"] = arrival_times
+    rows["position"] = generator.random(len(rows))
+    return rows
 
 
 def _draw_requests(workload: Workload, scale: float, wallet_count: int) -> NDArray[Any]:
-    arrival_times = _draw_arrival_times(workload, scale)
-    count = len(arrival_times)
-    generator = _create_generator(workload, "requests")
-    lengths, clients = workload.requests, workload.clients
-    rows = np.zeros(count, REQUEST_DTYPE)
-    rows["index"] = np.arange(count)
-    rows["arrival_time"] = arrival_times
-    rows["position"] = generator.random(count)
-    weights = np.arange(1.0, wallet_count + 1) ** -workload.wallets.zipf_exponent
-    rows["wallet_index"] = generator.choice(wallet_count, count, p=weights / weights.sum())
-    rows["prompt_token_count"] = _draw_values(generator, lengths.prompt_tokens, count).round()
-    rows["max_tokens"] = np.minimum(
-        round(lengths.answer_tokens.max), lengths.context_tokens - rows["prompt_token_count"]
-    )
-    answer_token_counts = _draw_values(generator, lengths.answer_tokens, count).round()
-    rows["answer_token_count"] = np.minimum(answer_token_counts, rows["max_tokens"])
-    rows["rtt_seconds"] = _draw_values(generator, clients.rtt_ms, count) / 1000
+    generator = create_generator(workload, "requests")
+    if workload.conversations is None:
+        rows = _create_rows(generator, draw_arrival_times(workload, scale))
+        rows["wallet_index"] = draw_wallet_indexes(generator, workload, wallet_count, len(rows))
+        rows["prompt_token_count"] = draw_values(generator, workload.requests.prompt_tokens, len(rows)).round()
+        rows["max_tokens"], rows["answer_token_count"] = draw_answer_lengths(
+            generator, workload, rows["prompt_token_count"]
+        )
+    else:
+        turns = draw_turns(workload, workload.conversations, scale, wallet_count)
+        rows = _create_rows(generator, turns["arrival_time"])
+        rows[list(turns.dtype.names or ())] = turns
+    _draw_clients(generator, workload.clients, rows)
+    return rows
+
+
+def _draw_clients(generator: Generator, clients: Clients, rows: NDArray[Any]) -> None:
+    count = len(rows)
+    rows["rtt_seconds"] = draw_values(generator, clients.rtt_ms, count) / 1000
     shares = [getattr(clients, f"{behaviour}_share") for behaviour in BEHAVIOURS[1:]]
     rows["behaviour_index"] = generator.choice(len(BEHAVIOURS), count, p=[max(0, 1 - sum(shares)), *shares])
     rows["trigger_offset"] = generator.integers(0, rows["answer_token_count"])
     rows["delay_seconds"] = np.where(
         rows["behaviour_index"] == BEHAVIOURS.index("duplicate"),
         generator.random(count),
-        _draw_values(generator, clients.resume_delay_s, count),
+        draw_values(generator, clients.resume_delay_s, count),
     )
     rows["resets"] = generator.random(count) < 0.5
-    return rows
+    rows["reuses_connection"] = generator.random(count) < clients.connection_reuse_share
+    rows["is_priority"] = generator.random(count) < clients.priority_share
 
 
 def _draw_flood_requests(workload: Workload, scale: float, flood: Flood) -> NDArray[Any]:
-    generator = _create_generator(workload, f"flood {flood.name}")
-    count = _scale_count("requests", flood.rate_per_s * flood.duration_s, scale)
+    generator = create_generator(workload, f"flood {flood.name}")
+    count = scale_count("requests", flood.rate_per_s * flood.duration_s, scale)
     arrival_times = generator.uniform(flood.start_s, flood.start_s + flood.duration_s, count)
-    arrival_times = arrival_times[arrival_times < workload.duration_s]
-    count = len(arrival_times)
-    rows = np.zeros(count, REQUEST_DTYPE)
-    rows["index"] = np.arange(count)
-    rows["arrival_time"] = arrival_times
-    rows["position"] = generator.random(count)
+    rows = _create_rows(generator, arrival_times[arrival_times < workload.duration_s])
     rows["prompt_token_count"] = flood.prompt_tokens
     rows["max_tokens"] = rows["answer_token_count"] = flood.answer_tokens
-    rows["rtt_seconds"] = _draw_values(generator, workload.clients.rtt_ms, count) / 1000
+    rows["rtt_seconds"] = draw_values(generator, workload.clients.rtt_ms, len(rows)) / 1000
     rows["behaviour_index"] = BEHAVIOURS.index("abandon" if flood.abandons else "normal")
     rows["trigger_offset"], rows["resets"] = 1, True
     return rows
@@ -219,23 +230,23 @@ def _draw_flood_requests(workload: Workload, scale: float, flood: Flood) -> NDAr
 
 def _draw_wallet_balances(workload: Workload, scale: float) -> NDArray[np.int64]:
     wallets = workload.wallets
-    balances = np.full(_scale_count("wallets", wallets.count, scale), max(1, round(wallets.balance_tokens * scale)))
+    balances = np.full(scale_count("wallets", wallets.count, scale), max(1, round(wallets.balance_tokens * scale)))
     low_balances = balances[wallets.low_balance_stride - 1 :: wallets.low_balance_stride]
-    generator = _create_generator(workload, "wallets")
-    low_balances[:] = _draw_values(generator, wallets.low_balance_tokens, len(low_balances)).round()
+    generator = create_generator(workload, "wallets")
+    low_balances[:] = draw_values(generator, wallets.low_balance_tokens, len(low_balances)).round()
     return balances
 
 
 def _draw_workers(workload: Workload, scale: float, id_prefix: str) -> list[WorkerPlan]:
     fleet = workload.fleet
-    count = _scale_count("workers", fleet.count, scale)
-    generator = _create_generator(workload, "fleet")
+    count = scale_count("workers", fleet.count, scale)
+    generator = create_generator(workload, "fleet")
     quotas = np.array([worker_class.share for worker_class in fleet.classes]) * count
     class_counts = np.floor(quotas).astype(int)
     class_counts[np.argsort(class_counts - quotas, kind="stable")[: count - class_counts.sum()]] += 1
     class_indexes = generator.permutation(np.repeat(np.arange(len(quotas)), class_counts))
     speed_factors = np.exp(fleet.speed_sigma * generator.standard_normal(count))
-    rtts = _draw_values(generator, fleet.rtt_ms, count) / 1000
+    rtts = draw_values(generator, fleet.rtt_ms, count) / 1000
     return [
         WorkerPlan(
             index=index,
@@ -251,14 +262,15 @@ def _draw_workers(workload: Workload, scale: float, id_prefix: str) -> list[Work
 
 def _draw_worker_faults(workload: Workload, scale: float, workers: list[WorkerPlan]) -> None:
     """Append each event, in order of time, to a random worker that has no active fault."""
-    events = []
+    events, target_masks = [], {}
     for fault in workload.faults:
         if not isinstance(fault, WorkerFault):
             continue
-        generator = _create_generator(workload, f"fault {fault.name}")
-        count = _scale_count("fault events", fault.count, scale)
+        target_masks[fault.name] = _draw_target_mask(workload, fault, workers)
+        generator = create_generator(workload, f"fault {fault.name}")
+        count = scale_count("fault events", fault.count, scale)
         start_times = generator.uniform(fault.start_s, fault.start_s + fault.spread_s, count).tolist()
-        for start_time, duration in zip(start_times, _draw_values(generator, fault.duration_s, count), strict=True):
+        for start_time, duration in zip(start_times, draw_values(generator, fault.duration_s, count), strict=True):
             mode = None
             if isinstance(fault, WorkerDrop):
                 modes = sorted(fault.modes)
@@ -266,30 +278,33 @@ def _draw_worker_faults(workload: Workload, scale: float, workers: list[WorkerPl
                 mode = modes[generator.choice(len(modes), p=weights / weights.sum())]
                 duration += (fault.notice_s or 0) if mode == "notice" else 0
             events.append(WorkerFaultEvent(fault, start_time, start_time + float(duration), mode))
-    generator = _create_generator(workload, "fault targets")
-    class_names = np.array([worker.worker_class.name for worker in workers])
-    class_masks = {worker_class.name: class_names == worker_class.name for worker_class in workload.fleet.classes}
+    generator = create_generator(workload, "fault targets")
     recovery_times = np.full(len(workers), -math.inf)
     for event in sorted(events, key=lambda event: event.start_time):
-        is_candidate = recovery_times < event.start_time
-        if event.fault.worker_class is not None:
-            is_candidate &= class_masks[event.fault.worker_class]
-        candidates = np.flatnonzero(is_candidate)
+        candidates = np.flatnonzero((recovery_times < event.start_time) & target_masks[event.fault.name])
         if len(candidates) and event.start_time < workload.duration_s:
             index = candidates[generator.integers(len(candidates))]
             recovery_times[index] = event.end_time
             workers[index].fault_events.append(event)
 
 
+def _draw_target_mask(workload: Workload, fault: WorkerFault, workers: list[WorkerPlan]) -> NDArray[np.bool_]:
+    """Return, by worker index, whether events of `fault` may fall on that worker."""
+    mask = np.array([fault.worker_class in (None, worker.worker_class.name) for worker in workers])
+    indexes = create_generator(workload, f"workers of fault {fault.name}").permutation(np.flatnonzero(mask))
+    mask[indexes[max(1, round(fault.worker_share * len(indexes))) :]] = False
+    return mask
+
+
 def draw_node_faults(workload: Workload, router_ids: list[str], ledger_ids: list[str]) -> list[NodeFaultEvent]:
     timed_faults: list[tuple[float, float, AnyNodeFault]] = []
     for fault in workload.faults:
         if isinstance(fault, NodeFault):
-            generator = _create_generator(workload, f"fault {fault.name}")
-            durations = _draw_values(generator, fault.duration_s, _scale_count("fault events", fault.count, 1))
+            generator = create_generator(workload, f"fault {fault.name}")
+            durations = draw_values(generator, fault.duration_s, scale_count("fault events", fault.count, 1))
             for index, duration in enumerate(durations.tolist()):
                 timed_faults.append((fault.start_s + index * fault.spread_s / fault.count, duration, fault))
-    generator = _create_generator(workload, "node order")
+    generator = create_generator(workload, "node order")
     ids_by_role = {"router": router_ids, "ledger": ledger_ids}
     orders = {
         role: [node_ids[index] for index in generator.permutation(len(node_ids))]

@@ -1,5 +1,6 @@
 """What every process of a run agrees on."""
 
+import argparse
 import hashlib
 import ssl
 from pathlib import Path
@@ -16,6 +17,7 @@ from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import Secrets
 
 DRAIN_TIMEOUT_SECONDS = 300.0
+"""How long open streams are awaited after `duration_s`, and after the last progress of a worker on one of them."""
 
 ClientApi = Literal["native", "chat"]
 
@@ -57,6 +59,15 @@ class ClusterDescription(Struct):
         for url in (url for router in self.routers for url in (router.url, router.worker_url)):
             if url.startswith(("https:", "wss:")) != bool(self.tls_ca_file):
                 raise ValueError(f"{url=} must have TLS if and only if tls_ca_file={self.tls_ca_file!r} is set")
+
+    def find_router_seconds(self, flag_name: str, default: float) -> float:
+        """Return the smallest value that the routers' commands give to the flag."""
+        parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False, exit_on_error=False)
+        parser.add_argument(f"--{flag_name}", dest="seconds", type=float, default=default)
+        try:
+            return min(float(parser.parse_known_args(router.command)[0].seconds) for router in self.routers)
+        except argparse.ArgumentError as error:
+            raise ConfigError(f"a router's command in the cluster description is invalid: {error}") from error
 
     def create_tls_context(self) -> ssl.SSLContext | None:
         if not self.tls_ca_file:

@@ -13,6 +13,7 @@ from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, SIMULATED_MODEL
 from nobleflow.protocol.worker import MAX_SLOTS
 
 MAX_WORKLOAD_BYTES = 1 << 20
+MAX_LAST_CONTINUE_SHARE = 0.99
 UNAFFECTED = "unaffected"
 """The report's name for the streams that no fault touched."""
 
@@ -75,6 +76,40 @@ class Requests(Section, frozen=True):
             raise ValueError(f"answer_tokens must lie in [1, {MAX_ANSWER_TOKENS}]")
 
 
+class Conversations(Section, frozen=True):
+    continue_shares: Annotated[list[Share], Meta(min_length=1, max_length=100)]
+    turn_interval_s: Distribution
+    message_tokens: Distribution
+    system_prompt_share: Share
+    system_prompt_tokens: Distribution
+
+    def __post_init__(self) -> None:
+        if self.continue_shares[-1] > MAX_LAST_CONTINUE_SHARE:
+            raise ValueError(
+                f"the last of continue_shares={self.continue_shares} holds for all further turns, "
+                f"and must not exceed {MAX_LAST_CONTINUE_SHARE}"
+            )
+        for name in ("message_tokens", "system_prompt_tokens"):
+            if (shortest := get_bounds(getattr(self, name))[0]) < 1:
+                raise ValueError(f"{name} starts at {shortest:g}, and must be at least 1")
+
+    def check_prompt_limit(self, requests: Requests) -> None:
+        """The maximum of `prompt_tokens` limits whole prompts, so it must leave room for each part."""
+        shortest_prompt, longest_prompt = get_bounds(requests.prompt_tokens)
+        longest_system_prompt = get_bounds(self.system_prompt_tokens)[1]
+        if self.system_prompt_share and round(longest_system_prompt) >= round(longest_prompt):
+            raise ValueError(
+                f"system_prompt_tokens reaches {longest_system_prompt:g}, "
+                f"and must be less than the maximum of prompt_tokens, {longest_prompt:g}"
+            )
+        shortest_later_prompt = shortest_prompt + requests.answer_tokens.min + get_bounds(self.message_tokens)[0]
+        if self.continue_shares[0] and shortest_later_prompt > longest_prompt:
+            raise ValueError(
+                f"the prompt of a second turn has at least {shortest_later_prompt:g} tokens, "
+                f"and must not exceed the maximum of prompt_tokens, {longest_prompt:g}"
+            )
+
+
 class Wallets(Section, frozen=True):
     count: Count
     zipf_exponent: Annotated[float, Meta(ge=0, le=100)]
@@ -94,6 +129,9 @@ class Clients(Section, frozen=True):
     slow_share: Share
     slow_tokens_per_s: Positive
     hedge_after_s: Positive | None = None
+    router_choice: Literal["random", "wallet_hash"] = "random"
+    connection_reuse_share: Share = 0.0
+    priority_share: Share = 0.0
 
     def __post_init__(self) -> None:
         total = self.duplicate_share + self.resume_share + self.abandon_share + self.cancel_share + self.slow_share
@@ -127,6 +165,12 @@ class WorkerClass(Section, frozen=True):
     decode_tokens_per_s: Annotated[float, Meta(ge=0.1, le=1e6)]
     declared_speed_factor: Annotated[float, Meta(ge=0.1, le=100)] = 1.0
     standby_slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
+    cache_tokens: Annotated[int, Meta(ge=0, le=100_000_000)] = 0
+
+
+class Cache(Section, frozen=True):
+    save_tokens_per_s: Annotated[float, Meta(ge=1, le=1e15)]
+    restore_tokens_per_s: Annotated[float, Meta(ge=1, le=1e15)]
 
 
 class Fleet(Section, frozen=True):
@@ -136,8 +180,18 @@ class Fleet(Section, frozen=True):
     rtt_ms: Distribution
     jitter_ms: NonNegative
     classes: Annotated[list[WorkerClass], Meta(min_length=1)]
+    cache: Cache | None = None
+    extra_sequences: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
 
     def __post_init__(self) -> None:
+        for item in self.classes:
+            if item.cache_tokens and self.cache is None:
+                raise ValueError(f"class {item.name!r}: cache_tokens={item.cache_tokens} requires the fleet's `cache`")
+            if item.standby_slots and self.extra_sequences:
+                raise ValueError(
+                    f"class {item.name!r}: standby_slots={item.standby_slots} "
+                    f"excludes extra_sequences={self.extra_sequences}"
+                )
         _require_sum_of_one("the shares of classes", [worker_class.share for worker_class in self.classes])
         _require_unique("classes", [worker_class.name for worker_class in self.classes])
 
@@ -156,6 +210,7 @@ class BaseFault(Section, frozen=True, kw_only=True, tag_field="kind"):
 
 class WorkerFault(BaseFault, frozen=True, kw_only=True):
     worker_class: str | None = None
+    worker_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
 
 
 class WorkerDrop(WorkerFault, frozen=True, kw_only=True, tag="worker_drop"):
@@ -242,6 +297,7 @@ class Workload(Section, frozen=True):
     wallets: Wallets
     clients: Clients
     fleet: Fleet
+    conversations: Conversations | None = None
     faults: list[AnyWorkerFault | AnyNodeFault] = []
     floods: Annotated[list[Flood], Meta(max_length=255)] = []
     zone_count: Annotated[int, Meta(ge=0, le=1000)] = 0
@@ -249,6 +305,8 @@ class Workload(Section, frozen=True):
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
             raise ValueError(f"warmup_s={self.warmup_s:g} must be less than duration_s={self.duration_s:g}")
+        if self.conversations is not None:
+            self.conversations.check_prompt_limit(self.requests)
         _require_unique("faults", [UNAFFECTED, *(fault.name for fault in self.faults)])
         _require_unique("floods", [flood.name for flood in self.floods])
         class_names = [worker_class.name for worker_class in self.fleet.classes]

@@ -220,8 +220,12 @@ def print_pooled_stalls(
     from nobleflow.bench.report.files import pool_stalls
     from nobleflow.bench.report.summary import format_percentile_table
 
-    stalls = pool_stalls(runs)
-    print(encode_json({"stall_seconds": stalls}).decode() if as_json else "\n".join(format_percentile_table(stalls)))
+    stalls, priority_stalls = pool_stalls(runs), pool_stalls(runs, "priority_stall_seconds")
+    if as_json:
+        print(encode_json({"stall_seconds": stalls, "priority_stall_seconds": priority_stalls}).decode())
+    else:
+        rows = stalls | {f"priority: {name}": row for name, row in priority_stalls.items()}
+        print("\n".join(format_percentile_table(rows)))
 
 
 @contextlib.contextmanager

@@ -7,25 +7,32 @@ import typer
 
 from nobleflow.bench.checker import CheckResult, check_history
 from nobleflow.bench.checker.results import PROMISES, RULE_PROMISES
-from nobleflow.bench.checker.runner import DEFAULT_RESUME_WINDOW_SECONDS
 from nobleflow.bench.history import HistoryError
 from nobleflow.cli.common import CommandError, ExitCode, JsonOption, escape_control_characters, print_json, print_table
 
 app = typer.Typer()
 
+RouterSettingOption = Annotated[
+    float | None, typer.Option(min=0, help="The routers' setting during the run. Default: the one in the history.")
+]
+
 
 @app.command("check")
 def run_check(
     history_dir: Annotated[Path, typer.Argument(help="A directory written by `nobleflow bench --history`.")],
-    resume_window_seconds: Annotated[
-        float, typer.Option(min=0, help="The routers' setting during the run.")
-    ] = DEFAULT_RESUME_WINDOW_SECONDS,
+    resume_window_seconds: RouterSettingOption = None,
+    retention_seconds: RouterSettingOption = None,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: by the size of the history.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check what clients and workers recorded against the promises. Exit 1 on a violation."""
     try:
-        result = check_history(history_dir, resume_window_seconds=resume_window_seconds, process_count=processes)
+        result = check_history(
+            history_dir,
+            resume_window_seconds=resume_window_seconds,
+            retention_seconds=retention_seconds,
+            process_count=processes,
+        )
     except HistoryError as error:
         raise CommandError(str(error), ExitCode.INVALID) from error
     if as_json:

@@ -41,11 +41,25 @@ def client(monkeypatch: pytest.MonkeyPatch) -> Mock:
     context.counts = {"retries": 0}
     monkeypatch.setattr(reader, "Response", FakeResponse)
     monkeypatch.setattr(reader, "time", Mock(monotonic=lambda: context.now))
-    client = Mock(context=context, plan=Mock(rtt_seconds=0))
+    client = Mock(context=context, plan=Mock(rtt_seconds=0, reuses_connection=False))
     reader.Reader(client, context.routers[0], 0, is_first=True)
     run_last_timer(context)
     run_last_timer(context)
     return client
+
+
+@pytest.mark.parametrize(("idle_socket", "expected_delays"), [(Mock(), [0.05]), (None, [0.05, 0.2])])
+def test_only_a_new_connection_waits_for_its_handshakes(client: Mock, idle_socket, expected_delays) -> None:
+    context = client.context
+    context.responses.clear()
+    context.timers.reset_mock()
+    context.handshake_round_trip_count, context.settings.workload.clients.hedge_after_s = 2, None
+    context.connection_pool.take_socket.return_value = idle_socket
+    client.plan = Mock(rtt_seconds=0.1, reuses_connection=True)
+    reader.Reader(client, context.routers[0], 0, is_first=True)
+    while not context.responses:
+        run_last_timer(context)
+    assert [call.args[0] for call in context.timers.method_calls] == pytest.approx(expected_delays)
 
 
 def test_refusal_is_final_once_the_hedge_is_refused_too(client: Mock) -> None:

@@ -12,6 +12,7 @@ from nobleflow.bench.checker import CheckResult
 from nobleflow.bench.history import (
     ArrivalTimes,
     AssignRecord,
+    CacheUse,
     EndMarker,
     FaultRecord,
     HistoryWriter,
@@ -68,7 +69,7 @@ class HistoryBuilder:
             scheduled_at=time,
             rtt_seconds=0.2,
             prompt_digest=0,
-            prompt_token_count=1,
+            prompt_token_count=100,
             max_tokens=4,
             responses=[response],
             **fields,
@@ -202,6 +203,40 @@ def test_duration_covers_whole_answers_and_a_standby_counts_as_a_second_worker(h
     assert report.second_worker_prompt_ratio == 0.25
     assert history.measurements.samples.counts["completed_streams"] == 2
     assert report.mean_stream_duration_seconds == pytest.approx(4.1)
+
+
+def test_later_turn_hits_only_with_tokens_beyond_its_system_prompt(history):
+    for turn_index, cached_count in [(0, 30), (1, 0), (1, 30), (2, 90)]:
+        receipt = history.add_stream(20, turn_index=turn_index, system_token_count=30)
+        work = {"prefill_seconds": 1.0, "copy_seconds": 0.25, "decode_seconds": 4.0}
+        history.add_job(receipt, "a", 20, cache_use=CacheUse(b"scope", cached_count), **work)
+        history.add_job(receipt, "b", 22, epoch=2, start_offset=2, cache_use=CacheUse(b"scope", 100))
+    history.add_stream(5, turn_index=1)
+    report = history.build_report()
+    assert (report.later_turn_cache_hit_ratio, report.cached_prompt_token_ratio) == (1 / 3, 150 / 400)
+    assert (report.prefill_worker_time_ratio, report.copy_worker_time_ratio) == (0.2, 0.05)
+    assert (report.later_turn_time_to_first_token_seconds.count, report.time_to_first_token_seconds.count) == (3, 4)
+
+
+def test_stream_is_relayed_if_its_first_worker_was_on_another_router(history):
+    sessions = [WorkerSession("r0", 0, 25), WorkerSession("r1", 25)]
+    worker = WorkerRecord(worker_id="w", class_name="c", slot_count=1, rtt_seconds=0, sessions=sessions)
+    history.writer.write_global_record(worker)
+    for time, router_id in [(20, "r0"), (30, "r1"), (40, "r1"), (50, "r0")]:
+        history.add_job(history.add_stream(time, router_id=router_id), "w", time)
+    assert history.build_report().relayed_stream_ratio == 0.25
+
+
+def test_priority_streams_have_their_own_stalls_in_reports_and_pools(history, tmp_path):
+    history.add_fault("storm", "worker_drop", "dropped", 21)
+    history.add_job(history.add_stream(20, stall=2.0), "dropped", 20)
+    history.add_job(history.add_stream(20, stall=0.5, is_priority=True), "dropped", 20)
+    report = history.build_report("storm")
+    assert report.stall_seconds["storm"] == Percentiles(1, 2.0, 2.0, 2.0)
+    assert report.priority_stall_seconds == {"unaffected": Percentiles(0), "storm": Percentiles(1, 0.5, 0.5, 0.5)}
+    write_report_files(report, history.measurements, tmp_path / "report.json")
+    assert pool_stalls([tmp_path]) == report.stall_seconds
+    assert pool_stalls([tmp_path], "priority_stall_seconds") == report.priority_stall_seconds
 
 
 def test_only_overload_counts_as_overload_rejection(history):

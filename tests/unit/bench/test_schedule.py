@@ -68,6 +68,28 @@ def test_worker_has_one_fault_at_a_time_and_of_its_class():
     assert event_counts == {"churn": 31, "wifi": 375, "sleep": 60, "short-sleep": 20, "group-sleep": 30}
 
 
+@pytest.mark.parametrize(("worker_class", "expected_worker_count"), [(None, 30), ("apple", 3)])
+def test_worker_share_confines_a_fault_to_that_fraction_of_its_class(worker_class, expected_worker_count):
+    [wifi] = [
+        fault for fault in read_workload(WORKLOADS_DIRECTORY / "evening-peak.toml").faults if fault.name == "wifi"
+    ]
+    fault = replace(wifi, worker_share=0.02, worker_class=worker_class)
+    workers = [worker for worker in build_named_schedule("evening-peak", faults=[fault]).workers if worker.fault_events]
+    assert len(workers) == expected_worker_count
+    assert all(worker_class in (None, worker.worker_class.name) for worker in workers)
+    assert sum(len(worker.fault_events) for worker in workers) == pytest.approx(wifi.count * 0.05, rel=0.1)
+
+
+def test_priority_and_reuse_mark_their_shares_and_change_no_other_draw():
+    clients = read_workload(WORKLOADS_DIRECTORY / "evening-peak.toml").clients
+    clients = replace(clients, priority_share=0.1, connection_reuse_share=0.7)
+    plain = build_named_schedule("evening-peak").requests
+    marked = build_named_schedule("evening-peak", clients=clients).requests
+    assert (marked["is_priority"].mean(), marked["reuses_connection"].mean()) == pytest.approx((0.1, 0.7), abs=0.01)
+    marked["is_priority"] = marked["reuses_connection"] = False
+    assert np.array_equal(marked, plain)
+
+
 def test_node_faults_take_nodes_in_cyclic_order():
     events = build_named_schedule("router-crash").node_fault_events
     router_ids = [node_id for event in events if event.fault.kind.startswith("router") for node_id in event.node_ids]

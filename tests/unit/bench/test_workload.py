@@ -54,6 +54,12 @@ def test_files_saved_on_windows_are_read(tmp_path, encoding):
         ("idle_timeout_s = 5", "idle_timeout_s = 5\nhedge_after_s = 0", "hedge_after_s"),
         ("slots = 4,", "slots = 4, standby_slots = -1,", "standby_slots"),
         ('"worker_outage"', '"worker_misbehaviour"\nbehaviour = "sulk"', "sulk"),
+        ("idle_timeout_s = 5", "idle_timeout_s = 5\nrouter_choice = 'nearest'", "nearest.*router_choice"),
+        ("idle_timeout_s = 5", "idle_timeout_s = 5\npriority_share = 1.5", "priority_share"),
+        ("idle_timeout_s = 5", "idle_timeout_s = 5\nconnection_reuse_share = -1", "connection_reuse_share"),
+        ("factor = 4", "factor = 4\nworker_share = 0", "worker_share"),
+        ('"router_pause"', '"router_pause"\nworker_share = 0.5', "unknown field `worker_share`"),
+        ("slots = 4,", "slots = 4, cache_tokens = 9,", "class 'mid': cache_tokens=9 requires the fleet's `cache`"),
         ("[fleet]", OVERSIZED_FLOOD + "[fleet]", "must sum to at most 131072"),
         ("seed = 2101", "seed = ", "line 4"),
         ("seed = 2101", "seed = " + "[" * 5000, "nested too deeply"),
@@ -65,6 +71,26 @@ def test_invalid_workload_is_refused_with_its_reason(tmp_path, old, new, expecte
     assert old in VALID_TEXT
     path = tmp_path / "workload.toml"
     path.write_text(VALID_TEXT.replace(old, new, 1))
+    with pytest.raises(WorkloadError, match=expected_message):
+        read_workload(path)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_message"),
+    [
+        ("[0.41, 0.73]", "[]", "continue_shares"),
+        ("[0.41, 0.73]", "[0.41, 1]", "holds for all further turns, and must not exceed 0.99"),
+        ("min = 1, max = 3400", "min = 0, max = 3400", "message_tokens starts at 0"),
+        ("min = 20, max = 1500", "min = 20, max = 3400", "system_prompt_tokens reaches 3400, and must be less than"),
+        ("{ median = 250, sigma = 1.2, min = 8, max = 3400 }", "2000", "a second turn has at least 2002 tokens"),
+        ("save_tokens_per_s = 20_000", "save_tokens_per_s = 0", "save_tokens_per_s"),
+        ("slots = 2,", "slots = 2, standby_slots = 1,", "standby_slots=1 excludes extra_sequences=2"),
+    ],
+    ids=lambda value: value[:30],
+)
+def test_invalid_conversations_or_caches_are_refused_with_their_reason(tmp_path, old, new, expected_message):
+    path = tmp_path / "workload.toml"
+    path.write_text((WORKLOADS_DIRECTORY / "conversations.toml").read_text().replace(old, new, 1))
     with pytest.raises(WorkloadError, match=expected_message):
         read_workload(path)
 

@@ -17,6 +17,7 @@ from nobleflow.bench.history import (
     ArrivalTimes,
     AssignmentView,
     AssignRecord,
+    CacheUse,
     CancelRecord,
     ClaimRecord,
     EndMarker,
@@ -108,6 +109,7 @@ class History:
         self.wallet = WalletRead("wallet", 30, 60, True, 200, 20, 0, 20)
         self.old_worker = WorkerRecord(worker_id="old", class_name="", slot_count=1, rtt_seconds=0, earnings=0)
         self.new_worker = replace(self.old_worker, worker_id="new", earnings=6)
+        self.retention_seconds = 600
         self.records = [self.request, self.old_job, self.new_job, self.old_claim, self.new_claim, self.read]
         self.global_records = [self.wallet, self.old_worker, self.new_worker]
 
@@ -196,6 +198,17 @@ class History:
             self.records += copy.records
             self.global_records.append(copy.wallet)
 
+    def share_worker(self, cache_use, is_same_wallet=False):
+        """Let "new" serve a second stream with `cache_use`, after it served the first in the scope "first"."""
+        self.new_job.cache_use = CacheUse(b"first")
+        if is_same_wallet:
+            self.add_second_stream(6)
+            self.records[-2].worker_id = self.records[-1].receipt_view.paid_worker_id = "new"
+            self.records[-2].cache_use, self.new_worker.earnings = cache_use, 7
+            self.global_records.pop()
+        else:
+            self.add_timed_copies(1, lambda copy: update(copy.new_job, cache_use=cache_use), has_own_workers=False)
+
     def time_handoff(self, last_token_at):
         """Lose "old" at 1 s. Its last token arrives at `last_token_at`, and the first of "new" at 2.5 s."""
         self.old_job.lost_at, self.create.sent_at = 1, -0.5
@@ -226,6 +239,7 @@ class History:
             idle_timeout_seconds=3,
             router_ids=["r0", "r1", "r2"],
             ledger_ids=[],
+            retention_seconds=self.retention_seconds,
         )
         write_run_record(directory, run)
         writer = HistoryWriter(directory, "test")
@@ -307,6 +321,14 @@ LEGAL_CHANGES = {
         h.abandon(4),
         expire_readback(h, 1000),
     ),
+    "stream past a short retention": lambda h: (
+        h.abandon(8),
+        expire_readback(h, 61),
+        update(h, retention_seconds=60),
+    ),
+    "context that its own wallet reuses": lambda h: h.share_worker(CacheUse(b"first", 4, RECEIPT), is_same_wallet=True),
+    "two wallets in different scopes": lambda h: h.share_worker(CacheUse(b"second")),
+    "two wallets in the empty scope": lambda h: (h.share_worker(CacheUse(b"")), update(h.new_job.cache_use, scope=b"")),
     "reservation after a settlement": lambda h: h.add_second_stream(6),
     "stream whose slot a lost worker's stream took": lambda h: (
         h.add_unserved_stream("nf_2"),
@@ -405,6 +427,10 @@ ILLEGAL_CHANGES = [
     ("wrong_claim_result", lambda h: h.records.append(replace(h.new_claim, receipt="nf_unknown"))),
     ("wrong_earnings", lambda h: update(h.old_worker, earnings=4)),
     ("wrong_earnings", lambda h: update(h.new_worker, earnings=12)),
+    ("unreadable_stream", lambda h: (h.abandon(8), expire_readback(h, 59), update(h, retention_seconds=60))),
+    ("unreadable_stream", lambda h: (h.abandon(8), expire_readback(h, 1000), update(h, retention_seconds=3600))),
+    ("foreign_cache_reuse", lambda h: h.share_worker(CacheUse(b"second", 4, RECEIPT))),
+    ("shared_cache_scope", lambda h: h.share_worker(CacheUse(b"first"))),
 ]
 
 
@@ -429,6 +455,14 @@ def test_violations_are_counted_by_router_and_second(tmp_path):
     history.add_duplicate(router_id="r2", longest_silence_seconds=2, longest_silence_ended_at=3.9)
     result = check_history(history.write(tmp_path))
     assert (result.violation_counts_by_router, result.violation_counts_by_second) == ({"r0": 1, "r2": 2}, {0: 1, 1: 2})
+
+
+def test_given_retention_replaces_the_recorded_one(tmp_path):
+    history = History()
+    history.abandon(8)
+    expire_readback(history, 61)
+    assert "unreadable_stream" in check_history(history.write(tmp_path)).violation_counts_by_rule
+    assert check_history(tmp_path, retention_seconds=60).violations == []
 
 
 def test_every_rule_has_a_broken_history():

@@ -15,6 +15,7 @@ PROMISES = {
     3: "Each receipt is charged once, for its delivered tokens",
     4: "A replaced worker is not heard and not paid",
     5: "No token is held back to hide a stall",
+    6: "No wallet reuses another's context",
 }
 
 RULE_PROMISES = {
@@ -47,6 +48,8 @@ RULE_PROMISES = {
     "wrong_claim_result": 4,
     "wrong_earnings": 4,
     "held_back_token": 5,
+    "foreign_cache_reuse": 6,
+    "shared_cache_scope": 6,
 }
 
 

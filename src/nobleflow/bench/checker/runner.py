@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from nobleflow.bench.checker.accounts import Reservation, check_earnings, check_wallets
 from nobleflow.bench.checker.billing import check_billing
+from nobleflow.bench.checker.caches import CachedJob, check_caches, list_cached_jobs
 from nobleflow.bench.checker.capacity import (
     MAX_CHECKED_SEARCHES,
     UnservedStream,
@@ -31,6 +32,7 @@ from nobleflow.bench.history import (
     ClaimRecord,
     JobRecord,
     RequestRecord,
+    RunRecord,
     WalletRead,
     WorkerRecord,
     choose_reader_count,
@@ -38,8 +40,6 @@ from nobleflow.bench.history import (
     read_run_record,
     read_stream_records,
 )
-
-DEFAULT_RESUME_WINDOW_SECONDS = 300.0
 
 Value = TypeVar("Value")
 
@@ -52,13 +52,25 @@ class _PartitionSummary:
     failed_searches: list[Search] = field(default_factory=list)
     unserved_streams: list[UnservedStream] = field(default_factory=list)
     holding: HoldingEvidence = field(default_factory=HoldingEvidence)
+    cached_jobs: list[CachedJob] = field(default_factory=list)
 
 
 def check_history(
-    directory: Path, *, resume_window_seconds: float = DEFAULT_RESUME_WINDOW_SECONDS, process_count: int | None = None
+    directory: Path,
+    *,
+    resume_window_seconds: float | None = None,
+    retention_seconds: float | None = None,
+    process_count: int | None = None,
 ) -> CheckResult:
-    """Return the violations in the history in `directory`, or raise HistoryError if it cannot be read."""
+    """Return the violations in the history in `directory`, or raise HistoryError if it cannot be read.
+
+    `resume_window_seconds` and `retention_seconds` replace the routers' settings that the history recorded.
+    """
     run = read_run_record(directory)
+    if resume_window_seconds is not None:
+        run.resume_window_seconds = resume_window_seconds
+    if retention_seconds is not None:
+        run.retention_seconds = retention_seconds
     records = list(read_global_records(directory))
     timeline = Timeline(records)
     workers = [record for record in records if isinstance(record, WorkerRecord)]
@@ -66,14 +78,13 @@ def check_history(
     process_count = process_count or choose_reader_count(directory)
 
     total = _PartitionSummary()
-    for summary in _map_partitions(
-        partial(_check_partition, directory, timeline, frame_delays, resume_window_seconds), process_count
-    ):
+    for summary in _map_partitions(partial(_check_partition, directory, timeline, frame_delays, run), process_count):
         total.result.merge(summary.result)
         total.payments.update(summary.payments)
         total.failed_searches += summary.failed_searches
         total.unserved_streams += summary.unserved_streams
         total.holding.merge(summary.holding)
+        total.cached_jobs += summary.cached_jobs
         for wallet_id, reservations in summary.reservations_by_wallet.items():
             total.reservations_by_wallet[wallet_id] += reservations
 
@@ -82,6 +93,7 @@ def check_history(
     check_earnings(workers, total.payments, result)
     check_unserved_streams(total.unserved_streams, workers, timeline, result)
     check_holding(total.holding, result)
+    check_caches(total.cached_jobs, result)
     if searches := total.failed_searches[:MAX_CHECKED_SEARCHES]:
         job_counts: list[Counter[str]] = [Counter() for _ in searches]
         for partition_counts in _map_partitions(partial(count_jobs_during, directory, searches), process_count):
@@ -107,20 +119,21 @@ def _check_partition(
     directory: Path,
     timeline: Timeline,
     frame_delays: dict[str, float],
-    resume_window_seconds: float,
+    run: RunRecord,
     partition_index: int,
 ) -> _PartitionSummary:
     summary = _PartitionSummary()
     result = summary.result
-    for stream in _read_streams(directory, partition_index, result):
+    for stream in _read_streams(directory, partition_index, run, result):
         check_delivery(stream)
-        check_termination(stream, timeline, resume_window_seconds)
+        check_termination(stream, timeline, run.resume_window_seconds)
         settlement = check_billing(stream, timeline)
         if search := find_failed_search(stream, timeline):
             summary.failed_searches.append(search)
         if unserved_stream := find_unserved_stream(stream, timeline):
             summary.unserved_streams.append(unserved_stream)
         summary.holding.add_stream(stream, timeline, frame_delays)
+        summary.cached_jobs += list_cached_jobs(stream)
         if settlement.worker_id is not None and settlement.payment:
             summary.payments[settlement.worker_id] += settlement.payment
         open_until = stream.surely_open_until - CLOCK_TOLERANCE_SECONDS
@@ -135,7 +148,7 @@ def _check_partition(
     return summary
 
 
-def _read_streams(directory: Path, partition_index: int, result: CheckResult) -> list[StreamHistory]:
+def _read_streams(directory: Path, partition_index: int, run: RunRecord, result: CheckResult) -> list[StreamHistory]:
     """Group a partition's records by receipt, and check its requests."""
     records = list(read_stream_records(directory, partition_index))
     streams: dict[str, StreamHistory] = {}
@@ -147,7 +160,7 @@ def _read_streams(directory: Path, partition_index: int, result: CheckResult) ->
             if receipt in streams:
                 result.add_violation("duplicate_stream", receipt, "two request ids got this receipt")
             elif receipt is not None:
-                streams[receipt] = StreamHistory(receipt, request, result)
+                streams[receipt] = StreamHistory(receipt, request, result, run.retention_seconds)
     for record in records:
         if isinstance(record, RequestRecord):
             continue

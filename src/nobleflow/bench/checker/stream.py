@@ -17,7 +17,6 @@ from nobleflow.bench.history import (
     StreamRead,
 )
 
-RETENTION_SECONDS = 600.0
 CLOCK_TOLERANCE_SECONDS = 0.05
 """The largest error between the clocks of two load processes."""
 
@@ -54,6 +53,7 @@ class StreamHistory:
     receipt: str
     request: RequestRecord
     result: CheckResult
+    retention_seconds: float
     jobs: list[JobRecord] = field(default_factory=list)
     claims: list[ClaimRecord] = field(default_factory=list)
     read: StreamRead | None = None
@@ -118,4 +118,4 @@ class StreamHistory:
         )
 
     def is_retained(self, time: float) -> bool:
-        return time < self.surely_open_until + RETENTION_SECONDS
+        return time < self.surely_open_until + self.retention_seconds

@@ -5,6 +5,7 @@ it, and in these runs every history records that id.
 """
 
 import re
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -14,13 +15,16 @@ from numpy.typing import NDArray
 
 from nobleflow.bench.history import compute_prompt_digest
 from nobleflow.bench.load.events import Accepted, End, ErrorDetail, Event, Failure, Tokens
+from nobleflow.bench.load.prompts import PromptMessage
+from nobleflow.protocol.generation import ChatMessage
 from nobleflow.protocol.simulated_model import WORD_TEXTS
 
 CREATE_PATH = "/v1/chat/completions"
 TOKEN_DTYPE = np.dtype("<u4")
-"""A token of a prompt is four letters, as routers estimate."""
+"""A token of a system or user message is four letters, as routers estimate."""
 
-_LOWEST_IDS = np.array([WORD_TEXTS.index(text) for text in WORD_TEXTS])
+_LOWEST_IDS_BY_TEXT = {text: WORD_TEXTS.index(text) for text in WORD_TEXTS}
+_LOWEST_IDS = np.array([_LOWEST_IDS_BY_TEXT[text] for text in WORD_TEXTS])
 _split_words = re.compile(r"(?s).[^ ,;]*").findall
 
 
@@ -46,20 +50,37 @@ class _Chunk(Struct):
     error: ErrorDetail | None = None
 
 
-def draw_prompt(seed: int, token_count: int) -> tuple[dict[str, object], int]:
+def draw_prompt(messages: list[PromptMessage]) -> tuple[dict[str, object], int]:
     """Return the prompt's fields of a request body, and its digest."""
-    letter_indexes = np.frombuffer(draw_token_ids(seed, TOKEN_DTYPE.itemsize * token_count, 26), np.uint32)
-    content = (letter_indexes + ord("a")).astype("u1").tobytes().decode()
-    fields = {
-        "messages": [{"role": "user", "content": content}],
-        "stream": True,
-        "stream_options": {"include_usage": True},
-    }
-    return fields, compute_prompt_digest(tokenize_prompt(content))
+    chat_messages = [ChatMessage(message.role, _draw_content(message)) for message in messages]
+    fields = {"messages": chat_messages, "stream": True, "stream_options": {"include_usage": True}}
+    return fields, compute_prompt_digest(tokenize_prompt(chat_messages))
 
 
-def tokenize_prompt(content: str) -> NDArray[np.uint32]:
-    return np.frombuffer(content.encode(), TOKEN_DTYPE)
+def _draw_content(message: PromptMessage) -> str:
+    if message.role == "assistant":
+        word_indexes = np.frombuffer(message.draw_token_ids(), np.uint32) % len(WORD_TEXTS)
+        return "".join([WORD_TEXTS[index] for index in word_indexes.tolist()])
+    letter_count = TOKEN_DTYPE.itemsize * message.token_count
+    letter_indexes = np.frombuffer(draw_token_ids(message.seed, letter_count, 26), np.uint32)
+    return (letter_indexes + ord("a")).astype("u1").tobytes().decode()
+
+
+def tokenize_prompt(messages: Iterable[ChatMessage]) -> NDArray[np.uint32]:
+    return np.concatenate(
+        [
+            np.array([_LOWEST_IDS_BY_TEXT[word] for word in _split_words(message.content)], TOKEN_DTYPE)
+            if message.role == "assistant"
+            else np.frombuffer(message.content.encode(), TOKEN_DTYPE)
+            for message in messages
+        ]
+    )
+
+
+def retokenize_answer(token_ids: Sequence[int]) -> list[int]:
+    """Return what `tokenize_prompt` makes of the text of these tokens."""
+    lowest_ids: list[int] = get_lowest_ids(np.asarray(token_ids, np.uint32)).tolist()
+    return lowest_ids
 
 
 def get_lowest_ids(token_ids: NDArray[np.uint32]) -> NDArray[np.int64]:

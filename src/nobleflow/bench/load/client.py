@@ -12,6 +12,7 @@ import msgspec
 from nobleflow.bench.history import CancelRecord, RequestRecord
 from nobleflow.bench.load import chat_api, native_api
 from nobleflow.bench.load.context import LoadContext
+from nobleflow.bench.load.prompts import TOKEN_ID_BYTES, PromptMessage
 from nobleflow.bench.load.reader import RETRY_DELAY_RANGE_SECONDS, Reader, is_retryable
 from nobleflow.bench.load.response import Request
 from nobleflow.bench.schedule import BEHAVIOURS, RequestPlan, get_position_index
@@ -30,14 +31,20 @@ async def send_cancel(context: LoadContext, router: RouterEntry, receipt: str, a
 
 class Client:
     def __init__(
-        self, context: LoadContext, plan: RequestPlan, wallet_id: str, handle_finish: Callable[["Client"], None]
+        self,
+        context: LoadContext,
+        plan: RequestPlan,
+        prompt: list[PromptMessage],
+        wallet_id: str,
+        handle_finish: Callable[["Client"], None],
     ) -> None:
         self.context = context
         self.plan = plan
         self.api_key = context.sign_api_key(wallet_id)
         self._handle_finish = handle_finish
-        seed = ((context.settings.workload.seed << 32) + plan.request_index) % 2**64
-        prompt_fields, prompt_digest = _PROMPT_DRAWERS[context.settings.api](seed, plan.prompt_token_count)
+        self.delivered_ids = b""
+        """The answer so far, if a later turn needs it."""
+        prompt_fields, prompt_digest = _PROMPT_DRAWERS[context.settings.api](prompt)
         self.create_request = self._build_create_request(prompt_fields)
         self.record = RequestRecord(
             request_index=plan.request_index,
@@ -49,6 +56,9 @@ class Client:
             prompt_token_count=plan.prompt_token_count,
             max_tokens=plan.max_tokens,
             flood_name=context.settings.workload.floods[plan.flood_number - 1].name if plan.flood_number else None,
+            is_priority=plan.is_priority,
+            turn_index=plan.turn_index,
+            system_token_count=plan.system_token_count,
         )
         first_router = context.routers[get_position_index(plan.position, len(context.routers))]
         self._readers = [Reader(self, first_router, plan.arrival_time, is_first=True)]
@@ -68,6 +78,10 @@ class Client:
         self._cancel_task = self.context.start_task(self._cancel_stream(router, receipt, delay_seconds))
         self._cancel_task.add_done_callback(self._handle_cancel_finished)
 
+    def record_answer(self, offset: int, token_ids: bytes) -> None:
+        """After a move between routers, `token_ids` may start with tokens that have already arrived."""
+        self.delivered_ids += token_ids[max(0, len(self.delivered_ids) - offset * TOKEN_ID_BYTES) :]
+
     def remove_reader(self, reader: Reader) -> None:
         self._readers.remove(reader)
         self._finish_if_idle()
@@ -75,7 +89,9 @@ class Client:
     def _build_create_request(self, prompt_fields: dict[str, object]) -> Request:
         plan = self.plan
         # Routers pass sampling parameters on unread, so only the generator learns the answer's length from `seed`.
-        fields = {"max_tokens": plan.max_tokens, "seed": plan.answer_token_count}
+        fields: dict[str, object] = {"max_tokens": plan.max_tokens, "seed": plan.answer_token_count}
+        if plan.is_priority:
+            fields["service_tier"] = "priority"
         body = msgspec.json.encode({"model": SIMULATED_MODEL.name, **prompt_fields, **fields})
         head = (
             f"POST {_CREATE_PATHS[self.context.settings.api]} HTTP/1.1\r\nHost: nobleflow\r\n"

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from nobleflow.bench.history import PARTITION_COUNT, HistoryWriter, compute_fingerprints
 from nobleflow.bench.load.chat_api import get_lowest_ids
+from nobleflow.bench.load.connection_pool import ConnectionPool
 from nobleflow.bench.load.reactor import Reactor
 from nobleflow.bench.settings import RouterEntry, RunSettings
 from nobleflow.protocol.credentials import sign_api_key
@@ -49,6 +50,7 @@ class LoadContext:
         self.reactor = Reactor()
         self.timers = TimerGroup(self.reactor.timer_queue)
         self.event_parser = EventParser(WORD_TEXTS, WORD_TOKEN_COUNT)
+        self.connection_pool = ConnectionPool(self.event_parser)
         self.token_counter = TokenCounter()
         self.start_time = 0.0
         """The monotonic time of the run's time 0."""

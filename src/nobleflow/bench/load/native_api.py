@@ -3,11 +3,12 @@
 from array import array
 
 import msgspec
-from bench_fastpath import draw_token_ids, encode_json_array
+from bench_fastpath import encode_json_array
 from msgspec import Struct
 
 from nobleflow.bench.history import compute_prompt_digest
 from nobleflow.bench.load.events import Accepted, End, ErrorDocument, Event, Failure, Tokens
+from nobleflow.bench.load.prompts import PromptMessage
 from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
 
 
@@ -29,9 +30,9 @@ class _Done(Struct):
 CREATE_PATH = "/v1/streams"
 
 
-def draw_prompt(seed: int, token_count: int) -> tuple[dict[str, object], int]:
+def draw_prompt(messages: list[PromptMessage]) -> tuple[dict[str, object], int]:
     """Return the prompt's fields of a request body, and its digest."""
-    token_ids = draw_token_ids(seed, token_count, WORD_TOKEN_COUNT)
+    token_ids = b"".join([message.draw_token_ids() for message in messages])
     return {"prompt_token_ids": msgspec.Raw(encode_json_array(token_ids))}, compute_prompt_digest(array("I", token_ids))
 
 

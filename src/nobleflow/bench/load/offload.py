@@ -81,6 +81,8 @@ class LendingGenerator(SimulatedGenerator):
         if self._prefilling or not self._decoding or not is_on_time:
             return 0
         step_count = MAX_LENT_STEPS
+        if self._has_extra_standby():
+            step_count = max(0, min(step_count, self._count_unused_tokens() // len(self._decoding)))
         for state in self._decoding:
             step_count = min(step_count, len(state.remaining_token_ids) - 1 if _is_streaming(state.job) else 0)
         return step_count

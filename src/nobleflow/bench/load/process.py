@@ -21,6 +21,9 @@ from nobleflow.bench.history import HistoryWriter, LoadSample
 from nobleflow.bench.load.client import Client
 from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.final_reads import FinalReader, SeenStream, read_wallet
+from nobleflow.bench.load.job_progress import JobProgressWatcher
+from nobleflow.bench.load.prompts import PromptMessage
+from nobleflow.bench.load.turns import TurnSequencer
 from nobleflow.bench.load.worker import SimulatedWorker
 from nobleflow.bench.schedule import RequestPlan, WorkerPlan, build_wallet_id
 from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, RunSettings
@@ -106,6 +109,7 @@ class _LoadProcess:
         self._workload = plan.settings.workload
         self._workers: list[SimulatedWorker] = []
         self._clients: dict[int, Client] = {}
+        self._turns = TurnSequencer(self._workload.seed, self._workload.duration_s, self._start_client)
         self._streams: list[SeenStream] = []
         self._parent_pid = os.getppid()
 
@@ -155,12 +159,19 @@ class _LoadProcess:
             plan = RequestPlan(*row.item())
             if plan.arrival_time > self._context.get_time():
                 await self._sleep_until(plan.arrival_time)
-            wallet_id = self._get_wallet_id(plan.wallet_index)
-            self._clients[plan.request_index] = Client(self._context, plan, wallet_id, self._record_client)
+            self._turns.start_turn(plan)
         await self._sleep_until(self._workload.duration_s)
 
+    def _start_client(self, plan: RequestPlan, prompt: list[PromptMessage]) -> None:
+        wallet_id = self._get_wallet_id(plan.wallet_index)
+        self._clients[plan.request_index] = Client(self._context, plan, prompt, wallet_id, self._record_client)
+
     async def _drain_clients(self) -> None:
-        while self._clients and self._context.get_time() < self._workload.duration_s + DRAIN_TIMEOUT_SECONDS:
+        """A stream's worker may belong to any process, so the coordinator tells whether jobs still advance."""
+        end_time = self._context.start_time + self._workload.duration_s
+        while self._clients:
+            if time.monotonic() > max(end_time, self._coordinator.job_progress_at) + DRAIN_TIMEOUT_SECONDS:
+                break
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         for client in list(self._clients.values()):
             client.stop()
@@ -174,6 +185,8 @@ class _LoadProcess:
         self._streams += [SeenStream(receipt, record.wallet_id, end is not None) for receipt in receipts]
         counts["rejected"] += not receipts
         counts["interrupted"] += end is not None and end.event == "interrupted"
+        if client.plan.has_next_turn:
+            self._turns.end_turn(client.plan, client.delivered_ids, self._context.get_time())
 
     async def _poll_low_balances(self) -> None:
         """Read the nearly empty wallets in turn, where a negative balance would show first."""
@@ -198,6 +211,7 @@ class _LoadProcess:
         await self._sleep_until(0)
         context.reactor.take_lag()
         previous_cpu_seconds = time.process_time()
+        watcher = JobProgressWatcher(self._workload.duration_s + DRAIN_TIMEOUT_SECONDS)
         for second in itertools.count(1):
             await self._sleep_until(second)
             if os.getppid() != self._parent_pid:
@@ -215,4 +229,7 @@ class _LoadProcess:
             )
             previous_cpu_seconds = cpu_seconds
             context.history.write_global_record(sample)
-            context.start_task(self._coordinator.send_progress(Progress(sample, len(self._clients), context.counts)))
+            jobs = (job for worker in self._workers for job in worker.jobs)
+            has_job_progress = second > self._workload.duration_s and watcher.detect_progress(jobs, second)
+            progress = Progress(sample, len(self._clients), context.counts, has_job_progress)
+            context.start_task(self._coordinator.send_progress(progress))

@@ -8,7 +8,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 import numpy as np
-from bench_fastpath import find_longest_gap
+from bench_fastpath import ResponseSocket, find_longest_gap
 
 from nobleflow.bench.history import ArrivalTimes
 from nobleflow.bench.load.native_api import build_resume_request
@@ -56,9 +56,13 @@ class Reader(ResponseListener):
         rtt_seconds = client.plan.rtt_seconds
         self._reaction_seconds = (1 + context.handshake_round_trip_count) * rtt_seconds
         """From an event at the socket to the arrival of a request on a new connection."""
-        self._timer = context.timers.call_at(
-            context.start_time + start_time + self._reaction_seconds - rtt_seconds / 2, self._send_request
-        )
+        self._handshake_seconds = self._reaction_seconds - rtt_seconds
+        self._uses_pool = client.plan.reuses_connection and is_first and not self._is_slow
+        arrival_time = context.start_time + start_time + rtt_seconds / 2
+        if self._uses_pool:
+            self._timer = context.timers.call_at(arrival_time, self._send_on_idle_connection)
+        else:
+            self._timer = context.timers.call_at(arrival_time + self._handshake_seconds, self._send_request)
 
     def stop(self) -> None:
         if self._response is None:
@@ -109,6 +113,8 @@ class Reader(ResponseListener):
             self._failure_count, self._failover = 0, None
         if self._is_first and record.spans:
             self._record_token_times(response, repeated_count)
+            if client.plan.has_next_turn:
+                client.record_answer(record.next_offset, response.get_token_ids())
         has_failed = record.outcome not in ("ended", "disconnected", "unfinished")
         if self._hedges and has_failed and (self._is_moving or self._hedges[0].next_offset == self._next_offset):
             self._response = self._hedges.pop(0)
@@ -173,8 +179,14 @@ class Reader(ResponseListener):
         self._router = router or self._context.choose_router(self._router)
         self._timer = self._context.timers.call_later(delay_seconds + self._reaction_seconds, self._send_request)
 
-    def _send_request(self) -> None:
-        self._response = self._open_response(self._router, self._next_offset)
+    def _send_on_idle_connection(self) -> None:
+        if idle_socket := self._context.connection_pool.take_socket(self._router.id):
+            self._send_request(idle_socket)
+        else:
+            self._timer = self._context.timers.call_later(self._handshake_seconds, self._send_request)
+
+    def _send_request(self, idle_socket: ResponseSocket | None = None) -> None:
+        self._response = self._open_response(self._router, self._next_offset, idle_socket)
         self._schedule_hedge(self._response.silent_since)
 
     def _repeat_refused_request(self) -> None:
@@ -184,7 +196,9 @@ class Reader(ResponseListener):
         assert self._response is not None
         self._hedged_silence_start, self._hedge_plan = self._response.silent_since, iter(())
 
-    def _open_response(self, router: RouterEntry, next_offset: int) -> Response:
+    def _open_response(
+        self, router: RouterEntry, next_offset: int, idle_socket: ResponseSocket | None = None
+    ) -> Response:
         client = self._client
         request = client.create_request
         if self._receipt is not None:
@@ -192,7 +206,16 @@ class Reader(ResponseListener):
         elif self._context.settings.api == "native":
             header = b"\r\nNobleflow-Attempt: %d\r\n" % max(len(client.record.responses), not self._is_first)
             request = request._replace(data=request.data.replace(b"\r\n", header, 1))
-        response = Response(self._context, self, router, request, is_slow=self._is_slow, is_counted=self._is_first)
+        response = Response(
+            self._context,
+            self,
+            router,
+            request,
+            is_slow=self._is_slow,
+            is_counted=self._is_first,
+            idle_socket=idle_socket,
+            keeps_connection=self._uses_pool,
+        )
         client.record.responses.append(response.record)
         return response
 

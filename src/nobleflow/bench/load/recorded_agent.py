@@ -41,6 +41,5 @@ class RecordedAgent(OffloadingAgent):
 def _tokenize_messages(encoded_request: msgspec.Raw) -> msgspec.Raw:
     """Make the generator treat a chat request as it does a native one: same prefill, and only words."""
     request = msgspec.msgpack.decode(encoded_request, type=GenerationRequest)
-    [message] = request.messages or []
-    request.messages, request.prompt_token_ids = None, tokenize_prompt(message.content).tolist()
+    request.messages, request.prompt_token_ids = None, tokenize_prompt(request.messages or ()).tolist()
     return msgspec.Raw(msgspec.msgpack.encode(request))

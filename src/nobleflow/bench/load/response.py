@@ -65,8 +65,13 @@ class Response:
         *,
         is_slow: bool = False,
         is_counted: bool = False,
+        idle_socket: ResponseSocket | None = None,
+        keeps_connection: bool = False,
     ) -> None:
-        """With `is_counted`, the tokens count toward the run's throughput."""
+        """With `is_counted`, the tokens count toward the run's throughput.
+
+        `idle_socket` comes from the connection pool. With `keeps_connection`, a complete response leaves its own there.
+        """
         self.router = router
         self.suggested_urls: tuple[str, ...] = ()
         self.record = ResponseRecord(
@@ -75,6 +80,7 @@ class Response:
         self._context = context
         self._listener: ResponseListener | None = listener
         self._is_slow = is_slow
+        self._keeps_connection = keeps_connection
         self._log = TokenLog(context.event_parser, context.token_counter if is_counted else None)
         self._log.next_offset = request.next_offset
         self._span_starts = [(request.next_offset, 0)]
@@ -83,8 +89,14 @@ class Response:
         is_chat = context.settings.api == "chat" and request.method == "create"
         self._decode_event: EventDecoder = ChatDecoder(self._log) if is_chat else native_api.decode_event
         self._reading_since = time.monotonic()
-        self._socket = ResponseSocket(context.reactor.poller, self._log, self._receive_data, self._handle_close)
-        if context.connect_socket(self._socket, router.url, SLOW_RECEIVE_BUFFER_BYTES * is_slow):
+        if idle_socket is None:
+            self._socket = ResponseSocket(context.reactor.poller, self._log, self._receive_data, self._handle_close)
+        else:
+            self._socket, self.record.is_connection_reused = idle_socket, True
+            idle_socket.attach(self._log, self._receive_data, self._handle_close)
+        if idle_socket is not None or context.connect_socket(
+            self._socket, router.url, SLOW_RECEIVE_BUFFER_BYTES * is_slow
+        ):
             self._socket.write(request.data)
             self._check_idle_timeout()
         else:
@@ -103,6 +115,9 @@ class Response:
         """Return monotonic times."""
         return array("d", self._log.get_token_times())
 
+    def get_token_ids(self) -> bytes:
+        return self._log.get_token_ids()
+
     def pause_reading(self, duration_seconds: float) -> None:
         self._socket.set_reading(False)
         self._reading_since = time.monotonic() + duration_seconds
@@ -118,9 +133,13 @@ class Response:
         self._report_outcome("disconnected")
 
     def finish(self, outcome: ResponseOutcome) -> None:
-        if self._listener is not None:
+        if self._listener is None:
+            return
+        if self._keeps_connection and outcome in ("ended", "error"):
+            self._context.connection_pool.add_socket(self.router.id, self._socket, self._parser)
+        else:
             self._socket.reset()
-            self._report_outcome(outcome)
+        self._report_outcome(outcome)
 
     def _handle_close(self) -> None:
         self.finish("closed")
@@ -192,7 +211,7 @@ class Response:
     def _record_tokens(self) -> None:
         record, times, start_time = self.record, self.get_token_times(), self._context.start_time
         record.first_token_at, record.last_token_at = times[0] - start_time, times[-1] - start_time
-        token_ids = np.frombuffer(self._log.get_token_ids(), np.uint32)
+        token_ids = np.frombuffer(self.get_token_ids(), np.uint32)
         for offset, index in reversed(self._span_starts):
             if index < len(token_ids):
                 record.spans.insert(0, TokenSpan(offset, self._context.compute_fingerprints(token_ids[index:])))

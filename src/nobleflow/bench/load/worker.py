@@ -1,12 +1,13 @@
 """A simulated volunteer's machine: the product's agent and generator, and the faults that the schedule gives it."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from bench_fastpath import TimerGroup, WebSocket
 
 from nobleflow.bench.history import FaultRecord, WorkerRecord
+from nobleflow.bench.load.chat_api import retokenize_answer
 from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.misbehaviour import MisbehavingAgent, MisbehavingGenerator
 from nobleflow.bench.load.worker_network import CloseMode, WorkerNetwork
@@ -16,6 +17,8 @@ from nobleflow.bench.workload import WorkerDrop, WorkerMisbehaviour, WorkerOutag
 from nobleflow.protocol.credentials import compute_max_slots, sign_worker_credential
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
+from nobleflow.worker.job import Job
+from nobleflow.worker.simulated_cache import ContextCache
 
 PLAIN_WORKER_PERIOD = 200
 """One worker in this many offloads nothing, so the product's code sends all of its frames."""
@@ -44,6 +47,11 @@ class SimulatedWorker:
     def is_connected(self) -> bool:
         return self._agent.is_connected
 
+    @property
+    def jobs(self) -> Iterable[Job]:
+        """Their tokens may lack those of the steps that native code runs."""
+        return self._agent.jobs.values()
+
     def schedule_faults(self) -> None:
         timers, start_time = self._context.timers, self._context.start_time
         for event in self._plan.fault_events:
@@ -67,6 +75,7 @@ class SimulatedWorker:
             decode_tokens_per_second=plan.worker_class.decode_tokens_per_s * plan.speed_factor,
             prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
             standby_slot_count=plan.worker_class.standby_slots,
+            extra_sequence_count=context.settings.workload.fleet.extra_sequences,
         )
         self._generator = MisbehavingGenerator(
             profile,
@@ -75,6 +84,8 @@ class SimulatedWorker:
             random=context.random,
             get_answer_length=lambda request: request.seed or 1,
             record_job=self._recorder.record_job,
+            cache=self._create_cache(),
+            slot_token_count=context.settings.workload.requests.context_tokens,
         )
         self._agent = MisbehavingAgent(
             self._generator,
@@ -90,6 +101,17 @@ class SimulatedWorker:
         self._agent.declared_speed_factor = plan.worker_class.declared_speed_factor
         self._agent.tokenizes_messages = context.settings.api == "chat"
         self._agent.start()
+
+    def _create_cache(self) -> ContextCache | None:
+        settings = self._context.settings
+        if (speeds := settings.workload.fleet.cache) is None:
+            return None
+        return ContextCache(
+            host_token_count=self._plan.worker_class.cache_tokens,
+            save_tokens_per_second=speeds.save_tokens_per_s,
+            restore_tokens_per_second=speeds.restore_tokens_per_s,
+            retokenize_answer=retokenize_answer if settings.api == "chat" else None,
+        )
 
     def _get_report_socket(self) -> WebSocket | None:
         """Return None if nothing may be offloaded. Native code would make up for the steps of a sleep on waking."""

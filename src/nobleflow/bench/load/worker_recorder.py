@@ -8,6 +8,7 @@ import numpy as np
 from nobleflow.bench.history import (
     ArrivalTimes,
     AssignRecord,
+    CacheUse,
     ClaimRecord,
     JobRecord,
     WorkerRecord,
@@ -75,6 +76,9 @@ class WorkerRecorder(WorkerObserver):
         record.output = context.compute_fingerprints(job.token_ids[: job.sent_count])
         record.generated_token_count = len(job.token_ids)
         record.prefill_seconds, record.decode_seconds = state.prefill_seconds, state.decode_seconds
+        if (hit := state.cache_hit) is not None:
+            record.cache_use = CacheUse(job.cache_scope, hit.token_count, hit.source_receipt)
+            record.copy_seconds = state.copy_seconds
         if job.finish_reason is not None:
             record.finish_reason = job.finish_reason
             record.finished_at = state.emit_times[-1] - context.start_time if job.token_ids else context.get_time()

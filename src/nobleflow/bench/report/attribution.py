@@ -34,6 +34,11 @@ class FaultIndex:
             if fault.kind.startswith("worker_"):
                 self._worker_faults[fault.target_ids[0]].append(fault)
 
+    def find_router_id(self, job: JobRecord) -> str | None:
+        """Return the router to which the job's worker was connected when `Prepare` arrived."""
+        sessions = reversed(self._sessions.get(job.worker_id, ()))
+        return next((session.router_id for session in sessions if session.opened_at <= job.prepared_at), None)
+
     def list_job_faults(self, job: JobRecord) -> list[FaultRecord]:
         """Return the faults of the job's worker that were active while the job was unfinished."""
         faults = self._worker_faults.get(job.worker_id, ())

@@ -80,10 +80,18 @@ class Report(Struct, kw_only=True):
     false_handoffs_per_1000_streams: float
     discarded_worker_time_ratio: float
     second_worker_prompt_ratio: float
+    relayed_stream_ratio: float | None
+    reused_connection_ratio: float | None
+    prefill_worker_time_ratio: float | None
+    copy_worker_time_ratio: float | None
+    cached_prompt_token_ratio: float | None
+    later_turn_cache_hit_ratio: float | None
     mean_stream_duration_seconds: float | None
     added_latency_seconds: Percentiles
     time_to_first_token_seconds: Percentiles
+    later_turn_time_to_first_token_seconds: Percentiles
     stall_seconds: dict[str, Percentiles]
+    priority_stall_seconds: dict[str, Percentiles]
     longest_stalls: dict[str, list[Stall]]
     longest_event_loop_stall_seconds: float
     longest_event_loop_stalls: list[LoopStall]
@@ -121,6 +129,7 @@ def build_report(
     load_generator = _summarize_load(measurements, token_count)
     invalid_reasons = _list_invalid_reasons(load_generator)
     stalls = {name: samples.stalls[name] for name in (UNAFFECTED, *fault_names)}
+    priority_stalls = {name: samples.priority_stalls[name] for name in stalls} if samples.priority_stalls else {}
     useful_seconds = samples.useful_worker_seconds
     exits = [item for record in measurements.incidents for item in record.unplanned_exits]
     loop_stalls = _list_unplanned_loop_stalls(measurements)
@@ -159,12 +168,22 @@ def build_report(
         / max(1, samples.counts["measured_streams"]),
         discarded_worker_time_ratio=_divide(max(0, samples.worker_seconds - useful_seconds), useful_seconds) or 0.0,
         second_worker_prompt_ratio=samples.counts["second_worker_streams"] / max(1, samples.counts["measured_streams"]),
+        relayed_stream_ratio=_divide(samples.counts["relayed_streams"], samples.counts["measured_streams"]),
+        reused_connection_ratio=_divide(samples.counts["reused_connections"], samples.counts["measured_streams"]),
+        prefill_worker_time_ratio=_divide(samples.prefill_seconds, samples.worker_seconds),
+        copy_worker_time_ratio=_divide(samples.copy_seconds, samples.worker_seconds),
+        cached_prompt_token_ratio=_divide(samples.counts["cached_prompt_tokens"], samples.counts["prompt_tokens"]),
+        later_turn_cache_hit_ratio=_divide(samples.counts["later_turn_hits"], samples.counts["later_turns"]),
         mean_stream_duration_seconds=_divide(samples.stream_seconds, samples.counts["completed_streams"]),
         added_latency_seconds=compute_percentiles(np.concatenate([[], *samples.added_latencies])),
         time_to_first_token_seconds=compute_percentiles(samples.first_token_seconds),
-        stall_seconds={name: compute_percentiles([stall.seconds for stall in group]) for name, group in stalls.items()},
+        later_turn_time_to_first_token_seconds=compute_percentiles(samples.later_turn_first_token_seconds),
+        stall_seconds=_summarize_stalls(stalls),
+        priority_stall_seconds=_summarize_stalls(priority_stalls),
         longest_stalls={
-            name: heapq.nlargest(LISTED_STALL_COUNT, group, key=lambda stall: stall.seconds)
+            name: heapq.nlargest(
+                LISTED_STALL_COUNT, group + priority_stalls.get(name, []), key=lambda stall: stall.seconds
+            )
             for name, group in stalls.items()
         },
         longest_event_loop_stall_seconds=max((stall.seconds for stall in loop_stalls), default=0.0),
@@ -189,6 +208,10 @@ def _replace_infinities(value: object) -> object:
 
 def _divide(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None
+
+
+def _summarize_stalls(stalls: dict[str, list[Stall]]) -> dict[str, Percentiles]:
+    return {name: compute_percentiles([stall.seconds for stall in group]) for name, group in stalls.items()}
 
 
 def _find_maximums(dictionaries: list[dict[str, int]]) -> dict[str, int]:

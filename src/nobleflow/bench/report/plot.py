@@ -50,7 +50,9 @@ def write_timeline(measurements: Measurements, path: Path) -> None:
 
 def _plot_stalls(panel: Axes, measurements: Measurements, colors: dict[str, str]) -> None:
     """Draw the largest groups first, so that they do not hide the others. Infinite stalls are crosses at the top."""
-    for name, stalls in sorted(measurements.samples.stalls.items(), key=lambda item: -len(item[1])):
+    ordinary, priority = measurements.samples.stalls, measurements.samples.priority_stalls
+    groups = {name: ordinary.get(name, []) + priority.get(name, []) for name in ordinary | priority}
+    for name, stalls in sorted(groups.items(), key=lambda item: -len(item[1])):
         if not stalls:
             continue
         times, seconds = np.array([(stall.ended_at, stall.seconds) for stall in stalls]).T

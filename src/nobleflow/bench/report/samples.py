@@ -43,7 +43,9 @@ class Samples:
     """By router fault: the affected streams that had a healthy worker when it began."""
     kept_worker_counts: Counter[str] = field(default_factory=Counter)
     stalls: defaultdict[str, list[Stall]] = field(default_factory=lambda: defaultdict(list))
+    priority_stalls: defaultdict[str, list[Stall]] = field(default_factory=lambda: defaultdict(list))
     first_token_seconds: list[float] = field(default_factory=list)
+    later_turn_first_token_seconds: list[float] = field(default_factory=list)
     added_latencies: list[NDArray[np.float64]] = field(default_factory=list)
     acceptance_times: list[float] = field(default_factory=list)
     rejection_times: list[float] = field(default_factory=list)
@@ -52,15 +54,18 @@ class Samples:
     """The total duration of the streams that `counts["completed_streams"]` counts."""
     worker_seconds: float = 0.0
     useful_worker_seconds: float = 0.0
+    prefill_seconds: float = 0.0
+    copy_seconds: float = 0.0
 
     def merge(self, other: "Samples") -> None:
         for name, value in vars(other).items():
-            if name != "stalls":
-                total = getattr(self, name)
+            total = getattr(self, name)
+            if isinstance(value, defaultdict):
+                for fault_name, stalls in value.items():
+                    total[fault_name] += stalls
+            else:
                 total += value
                 setattr(self, name, total)
-        for name, stalls in other.stalls.items():
-            self.stalls[name] += stalls
 
 
 def collect_samples(directory: Path, run: RunRecord, faults: FaultIndex, partition_index: int) -> Samples:
@@ -113,10 +118,12 @@ def _add_stream(
     samples.counts["measured_requests"] += 1
     samples.counts["measured_streams"] += 1
     samples.counts["second_worker_streams"] += len({job.worker_id for job in stream.jobs}) > 1
-    if end and end.reason in ("stop", "length") and request.behaviour == "normal":
+    if end and end.reason in ("stop", "length") and request.behaviour == "normal" and not request.is_priority:
         samples.counts["completed_streams"] += 1
         samples.stream_seconds += end.received_at + request.rtt_seconds / 2 - request.scheduled_at
+    samples.counts["reused_connections"] += any(response.is_connection_reused for response in request.responses)
     _add_first_token(samples, request)
+    _add_placement(samples, request, jobs, faults)
     _add_latencies(samples, request, jobs)
     _add_handoffs(samples, stream, jobs, faults)
     _add_worker_time(samples, stream, jobs, end.token_count if end else 0)
@@ -132,7 +139,7 @@ def _add_stream(
         return
     node_faults = select_stall_faults(node_faults, stall.ended_at - stall.seconds, stall.ended_at)
     for name in {fault.name for fault in (*worker_faults, *node_faults)} or (UNAFFECTED,):
-        samples.stalls[name].append(stall)
+        (samples.priority_stalls if request.is_priority else samples.stalls)[name].append(stall)
 
 
 def _add_first_token(samples: Samples, request: RequestRecord) -> None:
@@ -140,7 +147,24 @@ def _add_first_token(samples: Samples, request: RequestRecord) -> None:
     if any(response.outcome == "disconnected" and not response.spans for response in request.responses):
         return
     if times := [response.first_token_at for response in request.responses if response.first_token_at is not None]:
-        samples.first_token_seconds.append(min(times) + request.rtt_seconds / 2 - request.scheduled_at)
+        seconds = min(times) + request.rtt_seconds / 2 - request.scheduled_at
+        samples.first_token_seconds.append(seconds)
+        if request.turn_index:
+            samples.later_turn_first_token_seconds.append(seconds)
+
+
+def _add_placement(samples: Samples, request: RequestRecord, jobs: list[JobRecord], faults: FaultIndex) -> None:
+    """Judge the job that was to write the first token. A stream without one has no cache hit."""
+    job = next((job for job in reversed(jobs) if not job.prefix), None)
+    cached_token_count = job.cache_use.token_count if job and job.cache_use else 0
+    samples.counts["prompt_tokens"] += request.prompt_token_count
+    samples.counts["cached_prompt_tokens"] += cached_token_count
+    if request.turn_index:
+        samples.counts["later_turns"] += 1
+        samples.counts["later_turn_hits"] += cached_token_count > request.system_token_count
+    if job is not None:
+        accepting_router_id = min((r.accepted_at, r.router_id) for r in request.responses if r.receipt)[1]
+        samples.counts["relayed_streams"] += faults.find_router_id(job) != accepting_router_id
 
 
 def _add_latencies(samples: Samples, request: RequestRecord, jobs: list[JobRecord]) -> None:
@@ -174,6 +198,8 @@ def _add_handoffs(samples: Samples, stream: StreamHistory, jobs: list[JobRecord]
 def _add_worker_time(samples: Samples, stream: StreamHistory, jobs: list[JobRecord], token_count: int) -> None:
     """Useful time is one prefill of the prompt and the decoding of the delivered tokens."""
     samples.worker_seconds += sum(job.prefill_seconds + job.decode_seconds for job in stream.jobs)
+    samples.prefill_seconds += sum(job.prefill_seconds for job in stream.jobs)
+    samples.copy_seconds += sum(job.copy_seconds for job in stream.jobs)
     end_offset = token_count
     for job in reversed(jobs):
         start_offset = len(job.prefix) // FINGERPRINT_BYTES

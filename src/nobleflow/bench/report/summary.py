@@ -40,6 +40,12 @@ def format_summary(report: Report) -> str:
         "false handoffs": f"{report.false_handoffs_per_1000_streams:.2f} per 1,000 streams",
         "discarded worker time": f"{report.discarded_worker_time_ratio:.2%}",
         "prompts on two workers": f"{report.second_worker_prompt_ratio:.2%}",
+        "relayed streams": _format_number(report.relayed_stream_ratio, ".1%"),
+        "reused connections": _format_number(report.reused_connection_ratio, ".1%"),
+        "worker time in prefill": f"{_format_number(report.prefill_worker_time_ratio, '.1%')} "
+        f"(copies {_format_number(report.copy_worker_time_ratio, '.1%')})",
+        "cache hits": f"{_format_number(report.later_turn_cache_hit_ratio, '.1%')} of later turns, "
+        f"{_format_number(report.cached_prompt_token_ratio, '.1%')} of prompt tokens",
         "mean stream duration": f"{_format_number(report.mean_stream_duration_seconds, '.2f')} s",
         **{
             name: f"{_format_number(fault.kept_worker_ratio, '.1%')} kept their worker, "
@@ -51,10 +57,13 @@ def format_summary(report: Report) -> str:
         "load generator": f"{load.process_count} processes, {_format_number(load.cpu_microseconds_per_token, '.1f')} "
         f"µs/token, longest lag {load.max_lag_seconds * 1000:.0f} ms, late {load.late_ratio:.2%} of the time",
     }
+    later_turns = report.later_turn_time_to_first_token_seconds
     percentiles = {
         "added latency": report.added_latency_seconds,
         "time to first token": report.time_to_first_token_seconds,
+        **({"first token of later turns": later_turns} if later_turns.count else {}),
         **{f"stall: {name}": row for name, row in report.stall_seconds.items()},
+        **{f"priority stall: {name}": row for name, row in report.priority_stall_seconds.items()},
     }
     width = max(map(len, fields))
     lines = [f"{name:<{width}}  {value}" for name, value in fields.items()]
