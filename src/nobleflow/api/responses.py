@@ -21,6 +21,12 @@ ERROR_STATUSES: dict[ErrorCode, int] = {
     "unavailable": 503,
 }
 
+KEEPALIVE = b": keepalive\n\n"
+"""Without the blank line, a client that skips blocks that begin with a colon would lose the next event.
+
+The OpenAI encodings must have no `id` field: after one, the Python SDK dispatches this block as an empty event.
+"""
+
 INTERRUPTION_MESSAGES = {
     "no_replacement": "no worker was found to continue the answer",
     "journal_lost": "the routers that held the answer were lost",

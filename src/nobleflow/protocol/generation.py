@@ -16,6 +16,7 @@ FinishReason = Literal["stop", "length"]
 
 MAX_TOKEN_ID = (1 << 31) - 1
 TokenId = Annotated[int, Meta(ge=0, le=MAX_TOKEN_ID)]
+NonBlankString = Annotated[str, Meta(pattern=r"\S")]
 
 
 class ChatMessage(Struct, gc=False):
@@ -51,8 +52,8 @@ class FingerprintParts(Struct, frozen=True):
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """A pool. It admits only workers that report this name and this hash of weights, tokenizer and template."""
 
-    name: str
-    fingerprint: str
+    name: NonBlankString
+    fingerprint: NonBlankString
     context_tokens: Annotated[int, Meta(ge=2)]
     default_max_tokens: Annotated[int, Meta(ge=1, le=MAX_ANSWER_TOKENS)] = 2000
     vocabulary_file: str = ""

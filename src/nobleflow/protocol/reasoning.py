@@ -39,6 +39,7 @@ class ReasoningSplitter:
         self.phase = Phase.CONTENT
         if reasoning_format is not None:
             self.phase = Phase.EMPTY_REASONING if reasoning_format.is_open else Phase.UNDECIDED
+        self.has_start_marker = self.phase is Phase.EMPTY_REASONING
 
     @property
     def end_marker(self) -> str:
@@ -63,6 +64,7 @@ class ReasoningSplitter:
         marker = self._format.start.rstrip()
         if text.startswith(marker):
             self.phase, self._optional_whitespace = Phase.EMPTY_REASONING, self._format.start[len(marker) :]
+            self.has_start_marker = True
             return self._skip_whitespace(text[len(marker) :])
         if marker.startswith(text) and not is_final:
             self._held_text = text

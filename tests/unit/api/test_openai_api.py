@@ -53,7 +53,11 @@ async def test_chat_completion_passes_sampling_and_reports_usage(api: Api, sdk: 
         extra_body=extra_sampling,
         **sampling,
     )
-    expected_messages = [ChatMessage("system", "Be brief."), ChatMessage("assistant", "Hi"), ChatMessage("user", "ab")]
+    expected_messages = [
+        ChatMessage("system", "Be brief."),
+        ChatMessage("assistant", "Hi"),
+        ChatMessage("user", "a\nb"),
+    ]
     assert get_generation_request(api) == GenerationRequest(messages=expected_messages, **sampling, **extra_sampling)
     assert (completion.id, api.stream_service.streams[0].info.max_tokens) == (
         api.stream_service.streams[0].info.receipt,
@@ -61,6 +65,29 @@ async def test_chat_completion_passes_sampling_and_reports_usage(api: Api, sdk: 
     )
     assert (completion.choices[0].message.content, completion.choices[0].finish_reason) == ("The 潮", "length")
     assert (completion.usage.prompt_tokens, completion.usage.completion_tokens) == (PROMPT_TOKEN_COUNT, 3)
+
+
+@pytest.mark.parametrize("role", ["system", "developer", "user", "assistant"])
+@pytest.mark.parametrize(
+    ("texts", "expected_text"), [(["12", "34"], "12\n34"), (["", "\na", "", "b", ""], "\na\n\nb\n"), ([], "")]
+)
+async def test_text_parts_are_joined_as_on_llama_server(api, sdk, role, texts, expected_text):
+    api.stream_service.set_answer("a")
+    expected_messages = [ChatMessage(role.replace("developer", "system"), expected_text)]
+    parts = [{"type": "text", "text": text} for text in texts]
+    await sdk.chat.completions.create(model=MODEL.name, messages=[{"role": role, "content": parts}])
+    assert get_generation_request(api).messages == expected_messages
+    parts = [{"type": "output_text" if role == "assistant" else "input_text", "text": text} for text in texts]
+    await sdk.responses.create(model=MODEL.name, input=[{"role": role, "content": parts}])
+    assert get_generation_request(api).messages == expected_messages
+
+
+async def test_adjacent_assistant_items_are_one_message_without_reasoning(api, sdk):
+    api.stream_service.set_answer("a")
+    parts = [{"type": "reasoning_text", "text": "Hmm."}, {"type": "output_text", "text": "4"}]
+    contents = [("user", "1"), ("user", "2"), ("assistant", "3"), ("assistant", parts), ("user", "5")]
+    await sdk.responses.create(model=MODEL.name, input=[{"role": role, "content": text} for role, text in contents])
+    assert [message.content for message in get_generation_request(api).messages] == ["1", "2", "3\n4", "5"]
 
 
 async def test_chat_stream_survives_keepalives_and_ends_with_usage(api: Api, sdk: openai.AsyncOpenAI) -> None:
@@ -103,6 +130,9 @@ async def test_stop_string_is_trimmed_and_a_partial_one_is_kept(
         ("chat/completions", {"logit_bias": {"5": 10}}),
         ("chat/completions", {"audio": {}}),
         ("chat/completions", {"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}),
+        ("chat/completions", {"messages": [{"role": "assistant", "content": None, "tool_calls": [{"id": "1"}]}]}),
+        ("chat/completions", {"messages": [{"role": "assistant", "content": "a", "function_call": {"name": "f"}}]}),
+        ("chat/completions", {"messages": [{"role": "assistant", "content": None, "audio": {"id": "1"}}]}),
         ("responses", {"tools": [{"type": "web_search"}]}),
         ("responses", {"text": {"format": {"type": "json_schema"}}}),
         ("responses", {"conversation": "conv_1"}),

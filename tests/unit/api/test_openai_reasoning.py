@@ -88,6 +88,64 @@ async def test_response_has_a_reasoning_item(api, sdk, reasoning_format, texts, 
         assert await read_events(api, path, cursor) == events[cursor + 1 :]
 
 
+@pytest.mark.parametrize("max_run_length", [1, 64])
+@pytest.mark.parametrize(
+    ("reasoning_format", "texts", "expected_count"),
+    [
+        (None, ["<think>", "a", "</think>", "b"], 0),
+        (OPEN, ["a", " <", "", "b", "</think>", "\n\n", "c", "<"], 5),
+        (OPEN, ["a", "</", "think", ">b", " c"], 4),
+        (OPEN, ["a", " b", " c"], 3),
+        (OPEN, ["a", "</think"], 2),
+        (OPEN, [], 0),
+        (CLOSED, ["<think>\na</think>b", " c"], 1),
+        (CLOSED, ["<think>", "\n\n", "</think>", "\n\n", "a"], 3),
+        (CLOSED, ["<", "b>", " a"], 0),
+        (CLOSED, ["<th"], 0),
+    ],
+)
+async def test_usage_counts_reasoning_tokens(api, sdk, reasoning_format, texts, expected_count, max_run_length):
+    """In both APIs: whole, stored, streamed, and resumed just before the usage."""
+    set_answer(api, reasoning_format, texts)
+    api.stream_service.max_run_length = max_run_length
+    response = await sdk.responses.create(model=MODEL.name, input="Hello")
+    assert (response.usage.output_tokens, response.usage.output_tokens_details.reasoning_tokens) == (
+        len(texts),
+        expected_count,
+    )
+    assert (await sdk.responses.retrieve(response.id)).usage == response.usage
+    path = f"/v1/responses/{response.id}"
+    last_event = (await read_events(api, path, -1))[-1]
+    assert last_event["response"]["usage"] == response.usage.to_dict()
+    assert await read_events(api, path, last_event["sequence_number"] - 1) == [last_event]
+
+    completion = await sdk.chat.completions.create(model=MODEL.name, messages=MESSAGES)
+    details = completion.usage.completion_tokens_details
+    assert (details.reasoning_tokens if details else 0) == expected_count
+    for cursor in (-1, len(texts) + 2):
+        chunks = await read_events(api, f"/v1/chat/completions/{completion.id}?include_usage=true", cursor)
+        assert chunks[-1]["usage"] == completion.usage.to_dict()
+
+
+@pytest.mark.parametrize(
+    ("texts", "end_reason", "expected_statuses"),
+    [
+        (["a", " b"], "length", ["incomplete", "incomplete"]),
+        (["a", " b"], "cancelled", ["incomplete", "incomplete"]),
+        (["a", "</think>", "b"], "length", ["completed", "incomplete"]),
+        (["a", " b"], "stop", ["completed", "completed"]),
+    ],
+)
+async def test_reasoning_that_is_cut_short_is_incomplete(api, sdk, texts, end_reason, expected_statuses):
+    set_answer(api, OPEN, texts)
+    api.stream_service.end_reason = end_reason
+    response = await sdk.responses.create(model=MODEL.name, input="Hello", background=True)
+    assert [item.status for item in (await sdk.responses.retrieve(response.id)).output] == expected_statuses
+    events = await read_events(api, f"/v1/responses/{response.id}", -1)
+    done_items = [event["item"] for event in events if event["type"] == "response.output_item.done"]
+    assert [item["status"] for item in done_items] == expected_statuses
+
+
 async def test_stop_string_that_begins_like_the_marker_is_trimmed(api, sdk):
     set_answer(api, OPEN, ["a", "</", "think>", "b", "</", "x"])
     chunks = await sdk.chat.completions.create(model=MODEL.name, messages=MESSAGES, stop="</x", stream=True)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from nobleflow.api.openai.errors import OpenAiError, convert_refusal
+from nobleflow.api.openai.reasoning import Answer, TokenSplitter
 from nobleflow.api.responses import INTERRUPTION_MESSAGES
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ReaderOpener, RequestSink, build_reader_opener
@@ -11,19 +12,17 @@ from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
 
-# With no blank line, which the Python SDK would dispatch as an event without data if an earlier one had an id.
-KEEPALIVE = b": keepalive\n"
-
 
 class AnswerSink(RequestSink):
     """Collects a whole answer. Until that is complete, only the end of input or TCP keepalives show a disconnect."""
 
-    __slots__ = ("_output", "_text", "info", "stream_end")
+    __slots__ = ("_output", "_splitter", "answer", "info", "stream_end")
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info, self._output = info, output
         output.hide_stop_strings(info.stop)
-        output.set_format(TokenFormat(keeps_text=True))
+        self._splitter = TokenSplitter(info)
+        self._set_format()
 
     def verify_client(self, callback: Callable[[], None]) -> None:
         self._start_verification(callback)
@@ -31,11 +30,19 @@ class AnswerSink(RequestSink):
     def end(self, end: StreamEnd) -> None:
         self.stream_end = end
         # An answer that ends early is discarded, and not charged.
-        self._text = self._output.read_text() if end.token_count else ""
+        text = self._output.read_text() if end.token_count else ""
+        self.answer = self._splitter.build_answer(text, end.token_count)
         super().end(end)
 
-    def get_text(self) -> str:
-        return self._text
+    def _set_format(self) -> None:
+        intercepted_byte = self._splitter.intercepted_byte
+        self._output.set_format(
+            TokenFormat(keeps_text=True, intercepted_byte=intercepted_byte, intercept=self._receive_token)
+        )
+
+    def _receive_token(self, offset: int, text: str) -> None:
+        self._splitter.split_token(offset, text)
+        self._set_format()
 
 
 async def wait_for_answer(request: Request, new_stream: NewStream, open_reader: ReaderOpener) -> AnswerSink:
@@ -50,11 +57,11 @@ async def wait_for_answer(request: Request, new_stream: NewStream, open_reader: 
     return answer
 
 
-async def read_answer(request: Request, info: StreamInfo) -> str:
-    """Return the text of a stream that has ended."""
-    answer = AnswerSink(request)
-    await answer.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
-    return answer.get_text()
+async def read_answer(request: Request, info: StreamInfo) -> Answer:
+    """The stream must have ended."""
+    sink = AnswerSink(request)
+    await sink.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
+    return sink.answer
 
 
 def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:

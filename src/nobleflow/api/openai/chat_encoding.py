@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
-from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
+from nobleflow.api.openai.answers import describe_early_end
 from nobleflow.api.openai.errors import build_error_event
-from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
-from nobleflow.api.responses import encode_json
+from nobleflow.api.openai.reasoning import Answer, TokenSplitter
+from nobleflow.api.responses import KEEPALIVE, encode_json
 from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
@@ -30,7 +30,7 @@ class ChatEncoder:
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
-        self._splitter = create_splitter(info)
+        self._splitter = TokenSplitter(info)
         self._chunk_prefix = b"data: " + encode_json(_build_envelope(info, "chat.completion.chunk"))[:-1]
         return self._encode_chunk(0, _format_choices(b'{"role":"assistant","content":""}'))
 
@@ -40,12 +40,14 @@ class ChatEncoder:
         self._set_format()
 
     def encode_end(self, end: StreamEnd) -> bytes:
-        events = self._encode_text(end.token_count + 1, self._output.read_held_text(), is_final=True)
+        held_parts = self._splitter.split(self._output.read_held_text(), is_final=True)
+        events = self._encode_delta(end.token_count + 1, *held_parts)
         if not has_finish_reason(end):
             return events + _encode_error(end.reason, describe_early_end(self._info, end))
         events += self._encode_chunk(end.token_count + 2, _format_choices(b"{}", encode_json(end.reason)))
         if self._includes_usage:
-            events += self._encode_chunk(end.token_count + 3, b'"choices":[],"usage":' + encode_json(_build_usage(end)))
+            usage = _build_usage(self._splitter.build_answer(self._output.read_text(), end.token_count), end)
+            events += self._encode_chunk(end.token_count + 3, b'"choices":[],"usage":' + encode_json(usage))
         return events + b"data: [DONE]\n\n"
 
     def encode_error(self, error: RequestError) -> bytes:
@@ -59,19 +61,18 @@ class ChatEncoder:
             number_base=1,
             first_offset=self._starting_after,
             keeps_text=True,
-            intercepted_byte=get_intercepted_byte(self._splitter),
+            intercepted_byte=self._splitter.intercepted_byte,
             intercept=self._write_token,
         )
         self._output.set_format(token_format)
 
     def _write_token(self, offset: int, text: str) -> None:
-        events = self._encode_text(offset + 1, text)
+        events = self._encode_delta(offset + 1, *self._splitter.split_token(offset, text))
         self._set_format()
         self._write_events(events)
 
-    def _encode_text(self, sequence_number: int, text: str, *, is_final: bool = False) -> bytes:
-        parts = zip(("reasoning_content", "content"), self._splitter.split(text, is_final=is_final), strict=True)
-        delta = {field: part for field, part in parts if part}
+    def _encode_delta(self, sequence_number: int, reasoning: str, content: str) -> bytes:
+        delta = {field: text for field, text in (("reasoning_content", reasoning), ("content", content)) if text}
         return self._encode_chunk(sequence_number, _format_choices(encode_json(delta))) if delta else b""
 
     def _encode_chunk(self, sequence_number: int, fields: bytes) -> bytes:
@@ -90,15 +91,14 @@ def has_finish_reason(end: StreamEnd) -> bool:
     return end.reason in ("stop", "length")
 
 
-def build_completion(info: StreamInfo, text: str, end: StreamEnd) -> dict[str, object]:
-    reasoning, content = split_answer(info, text)
-    message = {"role": "assistant", "content": content, "refusal": None}
-    if reasoning:
-        message["reasoning_content"] = reasoning
+def build_completion(info: StreamInfo, answer: Answer, end: StreamEnd) -> dict[str, object]:
+    message = {"role": "assistant", "content": answer.content, "refusal": None}
+    if answer.reasoning:
+        message["reasoning_content"] = answer.reasoning
     return {
         **_build_envelope(info, "chat.completion"),
         "choices": [{"index": 0, "message": message, "finish_reason": end.reason, "logprobs": None}],
-        "usage": _build_usage(end),
+        "usage": _build_usage(answer, end),
     }
 
 
@@ -106,12 +106,15 @@ def _build_envelope(info: StreamInfo, object_type: str) -> dict[str, object]:
     return {"id": info.receipt, "object": object_type, "created": info.created_at, "model": info.model}
 
 
-def _build_usage(end: StreamEnd) -> dict[str, int]:
-    return {
+def _build_usage(answer: Answer, end: StreamEnd) -> dict[str, object]:
+    usage: dict[str, object] = {
         "prompt_tokens": end.prompt_token_count,
         "completion_tokens": end.token_count,
         "total_tokens": end.prompt_token_count + end.token_count,
     }
+    if answer.reasoning_token_count:
+        usage["completion_tokens_details"] = {"reasoning_tokens": answer.reasoning_token_count}
+    return usage
 
 
 def _encode_error(code: str, message: str, router_urls: Sequence[str] = ()) -> bytes:

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import msgspec
 
 from nobleflow.api.openai.answers import read_answer
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import OpenAiError
-from nobleflow.api.openai.reasoning import split_answer
-from nobleflow.api.openai.requests import InputItem, ResponseBody
+from nobleflow.api.openai.requests import InputItem, ResponseBody, join_texts
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import query_stream
 from nobleflow.protocol.errors import RequestError
@@ -72,7 +72,18 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
                 add_referenced_messages(await _read_message(request, summary.info))
             else:
                 messages.append(item.to_chat_message())
-    return messages
+    return _merge_assistant_messages(messages)
+
+
+def _merge_assistant_messages(messages: list[ChatMessage]) -> list[ChatMessage]:
+    """In Responses, one turn of the model may consist of several items."""
+    merged_messages: list[ChatMessage] = []
+    for role, group in itertools.groupby(messages, key=lambda message: message.role):
+        if role == "assistant":
+            merged_messages.append(ChatMessage(role, join_texts(message.content for message in group)))
+        else:
+            merged_messages += group
+    return merged_messages
 
 
 def _list_items(body: ResponseBody) -> list[InputItem]:
@@ -85,8 +96,7 @@ def _list_instructions(body: ResponseBody) -> list[ChatMessage]:
 
 
 async def _read_message(request: Request, info: StreamInfo) -> ChatMessage:
-    _, content = split_answer(info, await read_answer(request, info))
-    return ChatMessage("assistant", content)
+    return ChatMessage("assistant", (await read_answer(request, info)).content)
 
 
 async def _find_previous_response(request: Request, wallet_id: str, receipt: str) -> StreamSummary:

@@ -1,5 +1,8 @@
 """The request bodies of Chat Completions and Responses, and the features that they must not ask for."""
 
+import itertools
+import operator
+from collections.abc import Iterable
 from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import msgspec
@@ -33,8 +36,20 @@ class InputMessage(Struct):
     role: Role
     content: str | list[TextPart] | None
 
+    # Accepted only if they are empty, because the prompt would lack them.
+    tool_calls: list[Any] | None = None
+    function_call: Any = None
+    audio: Any = None
+
+    def __post_init__(self) -> None:
+        if self.tool_calls or self.function_call or self.audio:
+            raise ValueError("a message with tool_calls, function_call or audio is not supported")
+
     def to_chat_message(self) -> ChatMessage:
-        text = self.content if isinstance(self.content, str) else "".join(part.text for part in self.content or ())
+        if isinstance(self.content, str):
+            text = self.content
+        else:
+            text = join_texts(part.text for part in self.content or () if part.type != "reasoning_text")
         return ChatMessage("system" if self.role == "developer" else self.role, text)
 
 
@@ -179,6 +194,11 @@ class OpenAiBodyDecoder(Generic[BodyT]):
         if b"null" in body:
             body = msgspec.json.encode({name: value for name, value in _decode_fields(body).items() if value != _NULL})
         return self._decode(body)
+
+
+def join_texts(texts: Iterable[str]) -> str:
+    """Join the parts of one message as llama-server does: with a newline after each, from the first that has text."""
+    return "\n".join(itertools.dropwhile(operator.not_, texts))
 
 
 def _is_guided(output_format: OutputFormat | None) -> bool:

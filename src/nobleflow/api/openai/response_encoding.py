@@ -2,12 +2,12 @@
 
 from collections.abc import Sequence
 
-from nobleflow.api.openai.answers import KEEPALIVE, describe_early_end
+from nobleflow.api.openai.answers import describe_early_end
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import build_error_event
-from nobleflow.api.openai.reasoning import create_splitter, get_intercepted_byte, split_answer
-from nobleflow.api.openai.response_items import MESSAGE, REASONING, ItemKind, OutputItem, list_ended_items
-from nobleflow.api.responses import encode_json
+from nobleflow.api.openai.reasoning import Answer, TokenSplitter
+from nobleflow.api.openai.response_items import MESSAGE, REASONING, ItemKind, OutputItem
+from nobleflow.api.responses import KEEPALIVE, encode_json
 from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
@@ -44,11 +44,11 @@ class ResponseEncoder:
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
-        self._splitter = create_splitter(info)
+        self._splitter = TokenSplitter(info)
         self._item: OutputItem | None = None
         response = build_response(info, "in_progress")
         events = self._encode_event("response.created", response=response)
-        return events + self._encode_event("response.in_progress", response=response) + self._encode_text("")
+        return events + self._encode_event("response.in_progress", response=response) + self._encode_text("", "")
 
     def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
         self._output, self._write_events = output, write_events
@@ -57,12 +57,15 @@ class ResponseEncoder:
 
     def encode_end(self, end: StreamEnd) -> bytes:
         self._count_deltas(self._output.row.next_offset)
-        text = self._output.read_text()
-        response = build_ended_response(self._info, text, end)
+        answer = self._splitter.build_answer(self._output.read_text(), end.token_count)
+        response = build_ended_response(self._info, answer, end)
         status = _STATUSES[end.reason]
+        reasoning, content = self._splitter.split(self._output.read_held_text(), is_final=True)
         events = [
-            self._encode_text(self._output.read_held_text(), is_final=True),
-            self._close_item(split_answer(self._info, text)[1], is_complete=end.reason == "stop"),
+            self._encode_delta(REASONING, reasoning) if reasoning else b"",
+            self._close_reasoning(is_complete=_is_reasoning_complete(answer, end)),
+            self._encode_delta(MESSAGE, content),
+            self._close_item(answer.content, is_complete=end.reason == "stop"),
             # The API has no event type for a cancelled response.
             self._encode_event(f"response.{'incomplete' if status == 'cancelled' else status}", response=response),
         ]
@@ -86,40 +89,44 @@ class ResponseEncoder:
             number_base=self._number_base,
             first_offset=self._starting_after + 1 - self._number_base,
             keeps_text=True,
-            intercepted_byte=get_intercepted_byte(self._splitter),
+            intercepted_byte=self._splitter.intercepted_byte,
             intercept=self._write_token,
         )
         self._output.set_format(token_format)
 
     def _write_token(self, offset: int, text: str) -> None:
         self._count_deltas(offset)
-        events = self._encode_text(text)
+        events = self._encode_text(*self._splitter.split_token(offset, text))
         self._set_format(offset + 1)
         self._write_events(events)
 
     def _count_deltas(self, next_offset: int) -> None:
         self._sequence_number = self._number_base + next_offset - 1
 
-    def _encode_text(self, text: str, *, is_final: bool = False) -> bytes:
-        reasoning, content = self._splitter.split(text, is_final=is_final)
+    def _encode_text(self, reasoning: str, content: str) -> bytes:
         events = self._encode_delta(REASONING, reasoning) if reasoning else b""
-        if self._splitter.phase is Phase.CONTENT or is_final:
-            events += self._encode_delta(MESSAGE, content)
+        if self._splitter.phase is Phase.CONTENT:
+            events += self._close_reasoning(is_complete=True) + self._encode_delta(MESSAGE, content)
         return events
 
     def _encode_delta(self, kind: ItemKind, text: str) -> bytes:
         """Open an item of `kind` unless it is open, and append `text`."""
         events = b""
         if self._item is None or self._item.kind is not kind:
-            if self._item is not None:
-                events = self._close_item(split_answer(self._info, self._output.read_text())[0], is_complete=True)
             self._item = OutputItem(kind, self._info.receipt, output_index=int(self._item is not None))
-            events += b"".join(self._encode_event(name, **fields) for name, fields in self._item.list_opening_events())
+            events = b"".join(self._encode_event(name, **fields) for name, fields in self._item.list_opening_events())
         if text:
             self._sequence_number += 1
             if self._sequence_number > self._starting_after:
                 events += self._item.format_delta(b"%d" % self._sequence_number, encode_json(text))
         return events
+
+    def _close_reasoning(self, *, is_complete: bool) -> bytes:
+        """It precedes the opening of the message."""
+        if self._item is None or self._item.kind is not REASONING:
+            return b""
+        answer = self._splitter.build_answer(self._output.read_text(), self._output.row.next_offset)
+        return self._close_item(answer.reasoning, is_complete=is_complete)
 
     def _close_item(self, text: str, *, is_complete: bool) -> bytes:
         assert self._item is not None
@@ -163,14 +170,14 @@ def build_response(info: StreamInfo, status: str) -> dict[str, object]:
     }
 
 
-def build_ended_response(info: StreamInfo, text: str, end: StreamEnd) -> dict[str, object]:
+def build_ended_response(info: StreamInfo, answer: Answer, end: StreamEnd) -> dict[str, object]:
     response = build_response(info, _STATUSES[end.reason])
-    response["output"] = list_ended_items(info.receipt, *split_answer(info, text), is_complete=end.reason == "stop")
+    response["output"] = _list_ended_items(info.receipt, answer, end)
     response["usage"] = {
         "input_tokens": end.prompt_token_count,
         "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
         "output_tokens": end.token_count,
-        "output_tokens_details": {"reasoning_tokens": 0},
+        "output_tokens_details": {"reasoning_tokens": answer.reasoning_token_count},
         "total_tokens": end.prompt_token_count + end.token_count,
     }
     if end.is_failed:
@@ -181,6 +188,19 @@ def build_ended_response(info: StreamInfo, text: str, end: StreamEnd) -> dict[st
         # Of the reasons that OpenAI's schema allows, only `steered` means that another request ended the answer.
         response["incomplete_details"] = {"reason": "max_output_tokens" if end.reason == "length" else "steered"}
     return response
+
+
+def _list_ended_items(receipt: str, answer: Answer, end: StreamEnd) -> list[dict[str, object]]:
+    """There is always a message."""
+    message = OutputItem(MESSAGE, receipt).build_ended_item(answer.content, is_complete=end.reason == "stop")
+    if not answer.reasoning:
+        return [message]
+    is_complete = _is_reasoning_complete(answer, end)
+    return [OutputItem(REASONING, receipt).build_ended_item(answer.reasoning, is_complete=is_complete), message]
+
+
+def _is_reasoning_complete(answer: Answer, end: StreamEnd) -> bool:
+    return end.reason == "stop" or not answer.ends_in_reasoning
 
 
 def _format_event(event_type: str, sequence_number: int, fields: dict[str, object]) -> bytes:

@@ -64,9 +64,3 @@ class OutputItem:
 
     def _build_part(self, text: str) -> Fields:
         return {"type": self.kind.part_type, "text": text, **self.kind.part_fields}
-
-
-def list_ended_items(receipt: str, reasoning: str, content: str, *, is_complete: bool) -> list[Fields]:
-    """There is always a message, and only its status tells whether the answer was cut short."""
-    items = [OutputItem(REASONING, receipt).build_ended_item(reasoning, is_complete=True)] if reasoning else []
-    return [*items, OutputItem(MESSAGE, receipt).build_ended_item(content, is_complete=is_complete)]
