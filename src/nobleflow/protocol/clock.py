@@ -11,3 +11,6 @@ class Clock(Protocol):
 
     def time(self) -> float:
         """Return Unix seconds, which may be skewed between machines. Safety never depends on them."""
+
+    def thread_time(self) -> float:
+        """Return the CPU seconds that this thread has used."""

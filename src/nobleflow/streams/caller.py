@@ -52,6 +52,12 @@ def _restore_receipt_state(state: StreamState) -> ReceiptState:
     return ReceiptState.STREAMING_SENT
 
 
+def _restore_close_state(state: StreamState) -> CloseState:
+    if not state.is_closed_by_caller:
+        return CloseState.OPEN
+    return CloseState.CANCELLING_WITHOUT_RECEIPT if state.lacks_receipt else CloseState.CANCELLING
+
+
 class Caller:
     """Its states include the records that are only proposed. The leader must propose those that a method returns."""
 
@@ -86,7 +92,7 @@ class Caller:
         self._resume_window_seconds = resume_window_seconds
         self._convert_to_unix_time = convert_to_unix_time
         self.receipt_state = _restore_receipt_state(state)
-        self.close_state = CloseState.CANCELLING if state.is_closed_by_caller else CloseState.OPEN
+        self.close_state = _restore_close_state(state)
         self.slot_state = SlotState.HELD
         self.presence = ReaderPresence.ABSENT
         """A background stream counts as its own verified reader from its ACKNOWLEDGE on."""
@@ -122,6 +128,16 @@ class Caller:
     @property
     def awaits_cancellation(self) -> bool:
         return self.close_state in _CLOSED_STATES and self.presence is not ReaderPresence.VERIFIED
+
+    @property
+    def has_uncommitted_close(self) -> bool:
+        """Whether a later leader would not yet know the close that is about to cancel the stream."""
+        state = self._state
+        return self.awaits_cancellation and not state.end and _restore_close_state(state) is not self.close_state
+
+    @property
+    def is_undelivered(self) -> bool:
+        return self.close_state is CloseState.CANCELLING_WITHOUT_RECEIPT
 
     @property
     def awaits_return_record(self) -> bool:
@@ -162,10 +178,10 @@ class Caller:
     def handle_detached_reader(self, now: float, *, has_successor: bool) -> None:
         self._apply_slot_event(SlotEvent.READER_REPLACED if has_successor else SlotEvent.READER_LEFT, now)
 
-    def handle_close(self, now: float) -> None:
+    def handle_close(self, now: float, *, lacks_receipt: bool = False) -> None:
         if self.receipt_state not in _RUNNING_BACKGROUND_STATES:
             self._closed_at = now
-            self._apply_close_event(CloseEvent.CLOSE_RECEIVED)
+            self._apply_close_event(CloseEvent.REPORTED_WITHOUT_RECEIPT if lacks_receipt else CloseEvent.CLOSE_RECEIVED)
 
     def handle_committed_return(self) -> None:
         self._uncommitted_return_count -= 1
@@ -233,7 +249,7 @@ class Caller:
         self._recorded_unread_seconds = max(self._recorded_unread_seconds, unread_seconds)
         left_at = self._convert_to_unix_time(now if lost_at is None else lost_at)
         stream_index = self._state.opening.stream_index
-        return Unread(stream_index, self.awaits_cancellation, left_at, lost_at is not None, unread_seconds)
+        return Unread(stream_index, self.awaits_cancellation, left_at, lost_at is not None, unread_seconds, self.is_undelivered)
 
     def _compute_unread_seconds(self, now: float) -> float:
         is_absent = self.presence is ReaderPresence.ABSENT

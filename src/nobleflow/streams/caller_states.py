@@ -53,12 +53,16 @@ class CloseState(IntEnum):
     """The close has no effect while the stream has a verified reader."""
     CANCELLING = auto()
     """The last UNREAD has the close."""
+    CLOSED_WITHOUT_RECEIPT = auto()
+    CANCELLING_WITHOUT_RECEIPT = auto()
+    """The last UNREAD has that fact too. An END in this state refunds the charge."""
     REVOKED = auto()
     """The caller has returned, and the last UNREAD still has the close."""
 
 
 class CloseEvent(IntEnum):
     CLOSE_RECEIVED = auto()
+    REPORTED_WITHOUT_RECEIPT = auto()
     READER_RETURNED = auto()
     """A client has acknowledged data after the close, or a verified reader has outlasted the cancellation's delay."""
     VERIFIED_READER_PRESENT = auto()
@@ -111,17 +115,31 @@ RECEIPT_TRANSITIONS: dict[ReceiptState, dict[ReceiptEvent, tuple[ReceiptState, R
 }
 
 CLOSE_TRANSITIONS: dict[CloseState, dict[CloseEvent, tuple[CloseState, RecordType]]] = {
-    CloseState.OPEN: {CloseEvent.CLOSE_RECEIVED: (CloseState.CLOSED, None)},
+    CloseState.OPEN: {
+        CloseEvent.CLOSE_RECEIVED: (CloseState.CLOSED, None),
+        CloseEvent.REPORTED_WITHOUT_RECEIPT: (CloseState.CLOSED_WITHOUT_RECEIPT, None),
+    },
     CloseState.CLOSED: {
+        CloseEvent.REPORTED_WITHOUT_RECEIPT: (CloseState.CLOSED_WITHOUT_RECEIPT, None),
         CloseEvent.READER_RETURNED: (CloseState.OPEN, None),
         CloseEvent.VERIFIED_READER_ABSENT: (CloseState.CANCELLING, Unread),
     },
     CloseState.CANCELLING: {
+        CloseEvent.REPORTED_WITHOUT_RECEIPT: (CloseState.CLOSED_WITHOUT_RECEIPT, None),
         CloseEvent.READER_RETURNED: (CloseState.REVOKED, None),
         CloseEvent.VERIFIED_READER_PRESENT: (CloseState.CLOSED, Unread),
     },
+    CloseState.CLOSED_WITHOUT_RECEIPT: {
+        CloseEvent.READER_RETURNED: (CloseState.OPEN, None),
+        CloseEvent.VERIFIED_READER_ABSENT: (CloseState.CANCELLING_WITHOUT_RECEIPT, Unread),
+    },
+    CloseState.CANCELLING_WITHOUT_RECEIPT: {
+        CloseEvent.READER_RETURNED: (CloseState.REVOKED, None),
+        CloseEvent.VERIFIED_READER_PRESENT: (CloseState.CLOSED_WITHOUT_RECEIPT, Unread),
+    },
     CloseState.REVOKED: {
         CloseEvent.CLOSE_RECEIVED: (CloseState.CANCELLING, None),
+        CloseEvent.REPORTED_WITHOUT_RECEIPT: (CloseState.CLOSED_WITHOUT_RECEIPT, None),
         CloseEvent.VERIFIED_READER_PRESENT: (CloseState.OPEN, Unread),
         CloseEvent.VERIFIED_READER_ABSENT: (CloseState.OPEN, Unread),
     },

@@ -1,6 +1,6 @@
 """What a stream's leader needs from its process and from its segment."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Protocol
 
@@ -21,6 +21,7 @@ from nobleflow.streams.vocabularies import VocabularyCatalog
 
 if TYPE_CHECKING:
     from nobleflow.streams.leader import StreamLeader
+    from nobleflow.streams.reader import Reader
 
 
 class RecordSink(Protocol):
@@ -54,7 +55,7 @@ class LeaderContext:
     handoffs: HandoffContext
     metrics: StreamMetrics
     streams: dict[str, "StreamLeader"]
-    local_readers: Container[int]
+    local_readers: Mapping[int, "Reader"]
     vocabularies: VocabularyCatalog
     token_store: TokenStore
     writers: "WriterTable[StreamLeader]"

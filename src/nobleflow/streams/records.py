@@ -66,6 +66,8 @@ class Unread(StreamRecord, tag=11):
     """The reader's router or the previous leader failed, so the client may still be waiting."""
     unread_seconds: float = 0.0
     """How much of the resume window has passed. The record is repeated, so a new leader needs no shared clock."""
+    lacks_receipt: bool = False
+    """The caller has reported that close without a receipt. Since journal format 5."""
 
 
 class Resume(StreamRecord, tag=12):
@@ -107,6 +109,8 @@ class End(StreamRecord, tag=6):
     """An epoch whose credential the leader knew to be revoked. If it is the last one, nobody is paid."""
     end_interval: ClockInterval | None = None
     """`ended_at` on a monotonic clock."""
+    is_undelivered: bool = False
+    """The caller never got the receipt, so the settlement refunds the charge. Since journal format 5."""
 
 
 class Settled(StreamRecord, tag=7):

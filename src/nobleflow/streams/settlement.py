@@ -6,7 +6,7 @@ from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
 
-def build_settlement(summary: StreamSummary, ended_at: float | None, end_interval: ClockInterval | None) -> Settle:
+def build_settlement(summary: StreamSummary, ended_at: float | None, end_interval: ClockInterval | None, *, is_undelivered: bool) -> Settle:
     assert summary.end is not None, f"receipt={summary.info.receipt} is settled before its end"
     payee_id, amount = summary.get_payment()
     last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
@@ -21,6 +21,7 @@ def build_settlement(summary: StreamSummary, ended_at: float | None, end_interva
         credential_id=summary.assignments[-1].credential_id if payee_id else None,
         ended_at=ended_at,
         end_intervals=(end_interval,) if end_interval and payee_id else (),
+        is_undelivered=is_undelivered,
     )
 
 

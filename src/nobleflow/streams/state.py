@@ -87,6 +87,8 @@ class StreamState:
         "is_buffered",
         "is_closed_by_caller",
         "is_payee_revoked",
+        "is_undelivered",
+        "lacks_receipt",
         "listener",
         "opening",
         "prompt_token_count",
@@ -101,6 +103,8 @@ class StreamState:
         self.info: StreamInfo | None = None
         self.accepted_at = 0.0
         self.is_acknowledged = self.is_closed_by_caller = self._is_resumed = False
+        self.lacks_receipt = self.is_undelivered = False
+        """As in the last UNREAD, and in END."""
         self.is_buffered = opening.request.is_buffered
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
@@ -192,6 +196,7 @@ class StreamState:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
             log.epoch, self.ended_at, self.end_interval = ENDED_EPOCH, record.ended_at, record.end_interval
+            self.is_undelivered = record.is_undelivered
             self.is_payee_revoked = record.revoked_epoch == self.epoch > 0
             self.end = StreamEnd(
                 record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn, record.is_requested
@@ -214,6 +219,7 @@ class StreamState:
             record_reader_departure(self.token_log.row, record)
             self.unread_seconds, self._is_resumed = record.unread_seconds, False
             self._unread_at, self.is_closed_by_caller = (self.epoch, self.token_count), record.is_closed_by_caller
+            self.lacks_receipt = record.lacks_receipt
             self.is_acknowledged &= not self.opening.request.is_background
         elif type(record) is Resume:
             self._is_resumed = True

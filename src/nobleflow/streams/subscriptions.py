@@ -150,6 +150,15 @@ class Subscriptions:
         """A local reader may have closed while its `Unsubscribe` is still queued."""
         return self.has_leases or any(map(self._context.local_readers.__contains__, self._subscriptions))
 
+    def has_closed_local_reader(self) -> bool:
+        """Ask the kernel, whose events may be read after the tokens that arrived at the same time."""
+        for reader_id, subscription in self._subscriptions.items():
+            if subscription.process_id == self._outbox.local_id:
+                reader = self._context.local_readers.get(reader_id)
+                if reader is None or not reader.sink.is_connected():
+                    return True
+        return False
+
     def holds_all_tokens(self, request: Subscribe) -> bool:
         """Return whether the sender of `request`, which has been answered, is verified and has no backlog."""
         subscription = self._subscriptions.get(request.reader_id)

@@ -48,8 +48,8 @@ class Stream:
         records = self.caller.update_presence(self.now, presence, lost_at, is_billing_suspended=is_billing_suspended)
         return self._commit_records(records)
 
-    def close_request(self):
-        self.caller.handle_close(self.now)
+    def close_request(self, *, lacks_receipt=False):
+        self.caller.handle_close(self.now, lacks_receipt=lacks_receipt)
         return []
 
     def return_reader(self):
@@ -159,6 +159,7 @@ def test_tokens_are_billed_for_a_verified_reader_or_an_acknowledged_background_c
 
 CLOSE_EVENTS = {
     "close": Stream.close_request,
+    "report": lambda stream: stream.close_request(lacks_receipt=True),
     "return": Stream.return_reader,
     "verified": lambda stream: stream.update_presence(VERIFIED),
     "unverified": lambda stream: stream.update_presence(UNVERIFIED),
@@ -167,17 +168,24 @@ CLOSE_PATHS = {
     "OPEN": [],
     "CLOSED": ["close"],
     "CANCELLING": ["close", "unverified"],
+    "CLOSED_WITHOUT_RECEIPT": ["report"],
+    "CANCELLING_WITHOUT_RECEIPT": ["report", "unverified"],
     "REVOKED": ["close", "unverified", "return"],
 }
 EXPECTED_CLOSE_CHANGES = {
     ("OPEN", "close"): ("CLOSED", []),
     ("CLOSED", "return"): ("OPEN", []),
-    ("CLOSED", "unverified"): ("CANCELLING", [True]),
+    ("CLOSED", "unverified"): ("CANCELLING", [(True, False)]),
     ("CANCELLING", "return"): ("REVOKED", []),
-    ("CANCELLING", "verified"): ("CLOSED", [False]),
+    ("CANCELLING", "verified"): ("CLOSED", [(False, False)]),
+    ("CLOSED_WITHOUT_RECEIPT", "return"): ("OPEN", []),
+    ("CLOSED_WITHOUT_RECEIPT", "unverified"): ("CANCELLING_WITHOUT_RECEIPT", [(True, True)]),
+    ("CANCELLING_WITHOUT_RECEIPT", "return"): ("REVOKED", []),
+    ("CANCELLING_WITHOUT_RECEIPT", "verified"): ("CLOSED_WITHOUT_RECEIPT", [(False, False)]),
     ("REVOKED", "close"): ("CANCELLING", []),
-    ("REVOKED", "verified"): ("OPEN", [False]),
-    ("REVOKED", "unverified"): ("OPEN", [False]),
+    ("REVOKED", "verified"): ("OPEN", [(False, False)]),
+    ("REVOKED", "unverified"): ("OPEN", [(False, False)]),
+    **{(name, "report"): ("CLOSED_WITHOUT_RECEIPT", []) for name in ("OPEN", "CLOSED", "CANCELLING", "REVOKED")},
 }
 
 
@@ -193,7 +201,7 @@ def reach_close_state(name):
 def test_close_transition(name, event):
     stream = reach_close_state(name)
 
-    closes = [record.is_closed_by_caller for record in CLOSE_EVENTS[event](stream)]
+    closes = [(record.is_closed_by_caller, record.lacks_receipt) for record in CLOSE_EVENTS[event](stream)]
 
     assert (stream.caller.close_state.name, closes) == EXPECTED_CLOSE_CHANGES.get((name, event), (name, []))
 
@@ -207,6 +215,23 @@ def test_new_leader_knows_exactly_the_close_that_awaits_its_cancellation(name, p
     stream.change_leader()
 
     assert stream.caller.close_state is expected_state
+
+
+@pytest.mark.parametrize("name", CloseState.__members__)
+def test_only_a_close_without_a_receipt_and_without_a_verified_reader_is_refunded(name):
+    assert reach_close_state(name).caller.is_undelivered == (name == "CANCELLING_WITHOUT_RECEIPT")
+
+
+def test_report_without_a_receipt_is_uncommitted_although_an_earlier_close_has_committed():
+    stream = reach_close_state("CANCELLING")
+    assert not stream.caller.has_uncommitted_close
+    stream.close_request(lacks_receipt=True)
+
+    [record] = stream.caller.update_presence(0, UNVERIFIED, None, is_billing_suspended=False)
+
+    assert stream.caller.has_uncommitted_close
+    stream.state.apply_record(record)
+    assert not stream.caller.has_uncommitted_close
 
 
 @pytest.mark.parametrize("verified_since", [None, -0.001])

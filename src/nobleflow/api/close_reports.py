@@ -1,0 +1,45 @@
+"""A client's report that it has closed a request, which a router cannot tell from a failure of the connection.
+
+A report by key says that the caller never got the receipt, so its charge is refunded within the wallet's budget.
+See journal/callers-without-a-receipt.md.
+"""
+
+import asyncio
+
+from nobleflow.api.authentication import authorize_api_key, authorize_stream
+from nobleflow.api.ledger_calls import call_ledger
+from nobleflow.api.routing import Request
+from nobleflow.api.sinks import ATTEMPT_HEADER, query_stream
+from nobleflow.api.validation import get_idempotency_key
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.ledger import FindIdempotencyKey, RefundUndelivered
+from nobleflow.protocol.streams import CloseReport
+
+_SETTLEMENT_DELAYS_SECONDS = 0.0, 0.05, 0.2, 0.5, 1.0
+"""Before each attempt of a refund. A settlement normally follows END by one call of the ledger."""
+
+
+async def report_close_by_receipt(request: Request) -> None:
+    report = CloseReport(ends_call=ATTEMPT_HEADER in request.head.headers, lacks_receipt=False)
+    await query_stream(request, *authorize_stream(request), reports_close=report)
+
+
+async def report_close_by_key(request: Request) -> None:
+    """The close of the connection cancels a request that is not yet accepted."""
+    wallet_id = authorize_api_key(request).wallet_id
+    if (key := get_idempotency_key(request)) is None:
+        raise RequestError("invalid", "the Idempotency-Key header is required")
+    if receipt := (await call_ledger(request.context, FindIdempotencyKey(wallet_id, key, b""))).earlier_receipt:
+        report = CloseReport(ends_call=ATTEMPT_HEADER in request.head.headers, lacks_receipt=True)
+        summary, _ = await query_stream(request, receipt, wallet_id, reports_close=report)
+        # No repeat can revoke the report after END, so it counts only if none will follow.
+        if summary.end and summary.token_count and report.ends_call and not summary.info.is_background:
+            await _refund_ended_stream(request, RefundUndelivered(receipt, wallet_id))
+
+
+async def _refund_ended_stream(request: Request, operation: RefundUndelivered) -> None:
+    for delay_seconds in _SETTLEMENT_DELAYS_SECONDS:
+        await asyncio.sleep(delay_seconds)
+        if not (await call_ledger(request.context, operation)).is_reserved:
+            return
+    raise RequestError("unavailable", "the stream has ended but is not settled yet; repeat the report")

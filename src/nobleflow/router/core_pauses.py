@@ -1,0 +1,41 @@
+"""Measures for how long a process has not handled its input. See journal/verification-after-pauses.md.
+
+Clients may have left meanwhile, and their workers' backlog may be read before their closes.
+"""
+
+from enum import Enum, auto
+
+from nobleflow.protocol.clock import Clock
+
+MAX_BILLED_PAUSE_SECONDS = 0.1
+"""The promised time between a client's close and the pause of its billing."""
+LONG_PAUSE_SECONDS = 1.0
+"""Longer than the verification of all readers takes, which must not cause the next one."""
+
+
+class Pause(Enum):
+    BUSY = auto()
+    """The process was late because of its own work, to which a verification of remote readers would add."""
+    STOPPED = auto()
+    """The process did not run: it was stopped, blocked or without a CPU."""
+    LONG = auto()
+
+
+class PauseDetector:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self.restart_measurement()
+
+    def restart_measurement(self) -> None:
+        self._ran_at, self._cpu_seconds = self._clock.monotonic(), self._clock.thread_time()
+
+    def detect_pause(self, now: float) -> Pause | None:
+        """Return the pause since the previous call. A process that is on time calls this at least twice in a tick."""
+        cpu_seconds = self._clock.thread_time()
+        elapsed_seconds, busy_seconds = now - self._ran_at, cpu_seconds - self._cpu_seconds
+        self._ran_at, self._cpu_seconds = now, cpu_seconds
+        if elapsed_seconds <= MAX_BILLED_PAUSE_SECONDS:
+            return None
+        if elapsed_seconds > LONG_PAUSE_SECONDS:
+            return Pause.LONG
+        return Pause.STOPPED if elapsed_seconds - busy_seconds > MAX_BILLED_PAUSE_SECONDS else Pause.BUSY
