@@ -5,7 +5,7 @@ A caller that got neither text nor a receipt pays nothing. See journal/billing-u
 
 from collections.abc import Callable
 
-from nobleflow.protocol.streams import DoneReason
+from nobleflow.protocol.streams import DoneReason, KeyPolicy
 from nobleflow.streams.caller_states import (
     CLOSE_TRANSITIONS,
     RECEIPT_TRANSITIONS,
@@ -166,6 +166,12 @@ class Caller:
 
     # Events whose record follows from the next `update_presence`.
 
+    def set_sole_reader(self, reader_id: int) -> None:
+        self.sole_reader_id = reader_id
+
+    def end_call(self) -> None:
+        self.has_ended_call = True
+
     def handle_reader(self, first_reader_id: int, verified_since: float | None, *, is_buffered: bool) -> None:
         """`verified_since` is a time after which the client has acknowledged data. A delayed request has none."""
         if first_reader_id != self.sole_reader_id:
@@ -249,7 +255,9 @@ class Caller:
         self._recorded_unread_seconds = max(self._recorded_unread_seconds, unread_seconds)
         left_at = self._convert_to_unix_time(now if lost_at is None else lost_at)
         stream_index = self._state.opening.stream_index
-        return Unread(stream_index, self.awaits_cancellation, left_at, lost_at is not None, unread_seconds, self.is_undelivered)
+        return Unread(
+            stream_index, self.awaits_cancellation, left_at, lost_at is not None, unread_seconds, self.is_undelivered
+        )
 
     def _compute_unread_seconds(self, now: float) -> float:
         is_absent = self.presence is ReaderPresence.ABSENT
@@ -259,16 +267,12 @@ class Caller:
         """Return how the stream must end for lack of a reader, or None while it has one or may be resumed."""
         if self.presence is not ReaderPresence.ABSENT:
             return None
-        request, unread_seconds = self._state.opening.request, now - self._unread_since
+        has_key, unread_seconds = self._state.opening.request.key_policy is not KeyPolicy.NONE, now - self._unread_since
         lacks_receipt = self.receipt_state not in _SENT_STATES
-        if self.has_closed:
-            can_return = not lacks_receipt or request.idempotency_key is not None
-            if not can_return or unread_seconds > CANCELLATION_DELAY_SECONDS:
-                return "cancelled"
-        is_key_derived = request.is_key_derived or (request.cancels_on_close and request.transport_attempt is None)
-        has_own_key = request.idempotency_key is not None and not is_key_derived
+        if self.has_closed and (unread_seconds > CANCELLATION_DELAY_SECONDS or (lacks_receipt and not has_key)):
+            return "cancelled"
         # The key of a streaming request is released with its reservation, so a repeat starts a new stream.
-        awaits_repeat = has_own_key and self.receipt_state is not ReceiptState.STREAMING_MISSED
+        awaits_repeat = has_key and self.receipt_state is not ReceiptState.STREAMING_MISSED
         if lacks_receipt and not awaits_repeat and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
         is_expired = self._compute_unread_seconds(now) > self._resume_window_seconds

@@ -6,7 +6,9 @@ from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
 
-def build_settlement(summary: StreamSummary, ended_at: float | None, end_interval: ClockInterval | None, *, is_undelivered: bool) -> Settle:
+def build_settlement(
+    summary: StreamSummary, ended_at: float | None, end_interval: ClockInterval | None, *, is_undelivered: bool
+) -> Settle:
     assert summary.end is not None, f"receipt={summary.info.receipt} is settled before its end"
     payee_id, amount = summary.get_payment()
     last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None

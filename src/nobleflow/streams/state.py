@@ -10,6 +10,7 @@ from msgspec import Struct
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
 from nobleflow.protocol.ledger import ClockInterval
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
+from nobleflow.streams.old_requests import convert_old_request
 from nobleflow.streams.records import (
     Accept,
     Acknowledge,
@@ -97,6 +98,7 @@ class StreamState:
     )
 
     def __init__(self, opening: Open, store: TokenStore) -> None:
+        convert_old_request(opening.request)
         self.opening = opening
         self.history: list[tuple[int, Transition]] = []
         """The records that a snapshot must replay, each after the token count at which it was applied."""

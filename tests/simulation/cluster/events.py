@@ -44,6 +44,8 @@ class Machine:
         self.is_running = True
         self.is_paused = False
         self.unix_offset_seconds = unix_offset_seconds
+        self.cpu_seconds = 0.0
+        """Simulated work takes no time. A test raises this to turn a pause into work."""
         self._clock_rate = clock_rate
         self._held_timers = []
 
@@ -52,6 +54,9 @@ class Machine:
 
     def time(self):
         return START_UNIX_TIME + self.events.now + self.unix_offset_seconds
+
+    def thread_time(self):
+        return self.cpu_seconds
 
     def call_later(self, delay_seconds, callback, *arguments):
         timer = Timer(callback, arguments)

@@ -7,7 +7,7 @@ import pytest
 
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.token_store import TokenStore
-from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.streams import KeyPolicy, NewStream
 from nobleflow.streams.caller import (
     CANCELLATION_DELAY_SECONDS,
     MIN_INHERITED_WINDOW_SECONDS,
@@ -370,7 +370,7 @@ def test_new_leader_continues_the_resume_window(unread_seconds):
     assert [stream.caller.choose_end(deadline + seconds) for seconds in (0, 0.1)] == [None, "abandoned"]
 
 
-OWN_KEY = {"idempotency_key": "key"}
+OWN_KEY = {"idempotency_key": "key", "key_policy": KeyPolicy.APPLICATION}
 
 
 @pytest.mark.parametrize(
