@@ -8,6 +8,7 @@ from nobleflow.protocol.ledger import SettleResult
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.sdk_calls import get_net_charge
 from tests.simulation.cluster.timing_checks import READER_LEASE_SECONDS
 
 TOKENS_PER_SECOND = 20
@@ -114,15 +115,17 @@ def test_settlement_that_is_confirmed_to_a_deposed_leader_is_recorded_once():
     cluster.checker.check_final_state()
 
 
-def test_retry_of_an_sdk_continues_the_stream_of_its_first_attempt():
+def test_retry_of_an_sdk_pays_only_for_its_new_stream_after_a_crash():
     cluster = create_cluster()
     client = cluster.open_stream(router=cluster.routers[1], api="chat", is_sdk=True, answer_length=60)
     cluster.run_until(lambda: client.token_times)
+    lost_receipt = client.receipt
     cluster.routers[1].kill()
 
-    cluster.run_until(lambda: client.is_finished)
+    cluster.run_until(lambda: client.is_finished and not cluster.ledger.count_open_reservations(), 400, step_seconds=1)
 
-    assert (client.end, cluster.ledger.list_accepted_receipts()) == (("stop", 60), [client.receipt])
+    assert client.end == ("stop", 60) and client.receipt != lost_receipt
+    assert get_net_charge(cluster) == 60
 
 
 def test_renewals_that_wait_in_a_growing_backlog_do_not_extend_the_billing():

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from nobleflow.api.openai.retries import CallAttempt
+from nobleflow.api.sinks import query_stream
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import RESPONSE_CLASSES, Client
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -248,15 +248,15 @@ def test_transport_that_leaves_a_silent_router_during_the_prefill_is_not_cancell
 
 
 def test_close_between_two_readers_of_a_repeated_attempt_releases_its_credits(monkeypatch):
-    cluster, fetch_summary = create_cluster(), CallAttempt._fetch_summary
+    cluster = create_cluster()
     request = cluster.build_request(api="chat", is_streaming=False, answer_length=190, **TRANSPORT_FIELDS)
 
     async def close_during_query(*arguments, **options):
         response.close()
         await asyncio.sleep(0.1)
-        return await fetch_summary(*arguments, **options)
+        return await query_stream(*arguments, **options)
 
-    monkeypatch.setattr(CallAttempt, "_fetch_summary", close_during_query)
+    monkeypatch.setattr("nobleflow.api.openai.retries.query_stream", close_during_query)
     process = cluster.routers[0].processes[0]
     response = RESPONSE_CLASSES["chat"](process, request.encode_creation(1), handle_update=lambda _: None)
     cluster.advance_time(8)

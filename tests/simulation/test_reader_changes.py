@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from nobleflow.api.sinks import AcceptanceSink, EventStreamSink
+from nobleflow.api.sinks import EventStreamSink, RequestSink
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
 from nobleflow.streams.segments import Segment
@@ -91,16 +91,17 @@ def test_background_call_that_closes_during_the_prompt_check_is_released(monkeyp
     assert (client.receipt, get_wallet_amounts(cluster)) == (None, (0, 0))
 
 
+@pytest.mark.usefixtures("_check_every_prompt")
 def test_background_retry_that_closes_between_two_readers_is_released(monkeypatch):
     set_retry_count(monkeypatch, 1)
-    cluster, start = create_cluster_with_one_slot(round_trip_seconds=0.3), AcceptanceSink.start
+    cluster, detach_reader = create_cluster_with_one_slot(round_trip_seconds=0.3), RequestSink._complete_for_successor
 
-    def start_and_reset(sink, *arguments):
-        start(sink, *arguments)
+    def detach_and_reset(sink, receipt):
+        detach_reader(sink, receipt)
         sink._request.connection.reset()
         client.disconnect()
 
-    monkeypatch.setattr(AcceptanceSink, "start", start_and_reset)
+    monkeypatch.setattr(RequestSink, "_complete_for_successor", detach_and_reset)
     client = cluster.open_stream(router=cluster.routers[1], **BACKGROUND_CALL)
     cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.005)
     cluster.advance_time(REATTACHMENT_SECONDS + 1)

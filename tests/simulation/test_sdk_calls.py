@@ -5,6 +5,7 @@ import pytest
 from nobleflow.streams.reader import Reader
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.sdk_calls import get_receipt_amounts
 from tests.simulation.test_deletions_in_the_ledger import query_stream
 from tests.simulation.test_undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
 
@@ -66,7 +67,8 @@ def test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stop
     cluster.run_until(lambda: call.is_finished)
     cluster.advance_time(1)
 
-    assert (call.receipt, get_wallet_amounts(cluster)) == (lost_receipt, (200, 0))
+    assert call.receipt != lost_receipt and get_receipt_amounts(cluster, lost_receipt) == (200, 200)
+    assert get_wallet_amounts(cluster) == (200, 0)
 
 
 def test_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_stopped_after_it():
@@ -83,7 +85,8 @@ def test_retry_of_a_lost_answer_pays_once_if_an_identical_request_is_stopped_aft
     identical_call.disconnect()
     cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
 
-    assert (call.receipt, get_wallet_amounts(cluster)) == (lost_receipt, (100, 0))
+    assert call.receipt != lost_receipt and get_receipt_amounts(cluster, lost_receipt) == (100, 100)
+    assert get_wallet_amounts(cluster) == (100, 0)
 
 
 @pytest.mark.parametrize("retried_index", [0, 1])
@@ -100,7 +103,10 @@ def test_concurrent_identical_calls_get_separate_answers_if_one_is_retried(retri
     cluster.run_until(lambda: all(call.end for call in calls) and not cluster.ledger.count_open_reservations())
 
     assert calls[0].receipt != calls[1].receipt
-    assert get_wallet_amounts(cluster) == (200, 0)
+    # The ledger cannot tell whose retry it was, so it refunds the other call's answer.
+    assert get_receipt_amounts(cluster, calls[retried_index].receipt) == (100, 0)
+    assert get_receipt_amounts(cluster, calls[1 - retried_index].receipt) == (100, 100)
+    assert get_wallet_amounts(cluster) == (100, 0)
 
 
 @pytest.mark.parametrize("token_count", [95, 100])
@@ -135,12 +141,14 @@ def test_retry_beside_its_own_half_open_attempt_pays_once(earlier_call_count):
     call.connect()
     cluster.run_until(lambda: call.end and not cluster.ledger.count_open_reservations())
 
-    assert len(cluster.ledger.list_accepted_receipts()) == earlier_call_count + 1
-    assert get_wallet_amounts(cluster) == (40 * (earlier_call_count + 1), 0)
+    # The half-open attempt is not charged, so the retry's refund goes to the earlier call, if there is one.
+    amounts = [get_receipt_amounts(cluster, receipt) for receipt in cluster.ledger.list_accepted_receipts()]
+    assert amounts == [(40, 40)] * earlier_call_count + [(0, 0), (40, 0)]
+    assert get_wallet_amounts(cluster) == (40, 0)
 
 
 @pytest.mark.parametrize("is_half_open", [False, True])
-def test_background_attempt_that_arrives_after_its_retry_starts_no_stream(is_half_open):
+def test_background_attempt_that_arrives_after_its_retry_is_free(is_half_open):
     cluster = create_cluster()
     fields = {"api": "responses", "is_streaming": False, "is_background": True, "is_sdk": True, "answer_length": 20}
     request = cluster.build_request(**fields)
@@ -163,14 +171,15 @@ def test_retry_of_an_unverified_background_attempt_gets_its_own_answer():
     def send_attempt(index):
         return RESPONSE_CLASSES["responses"](process, request.encode_creation(index), handle_update=lambda _: None)
 
-    send_attempt(0)
+    earlier_call = send_attempt(0)
     cluster.advance_time(5)
     send_attempt(0).close(is_half_open=True)
     cluster.advance_time(2)
-    send_attempt(1)
+    retry = send_attempt(1)
     cluster.advance_time(10)
 
-    assert get_wallet_amounts(cluster) == (40, 0)
+    assert [get_receipt_amounts(cluster, call.receipt) for call in (earlier_call, retry)] == [(20, 20), (20, 0)]
+    assert get_wallet_amounts(cluster) == (20, 0)
 
 
 def test_transport_call_does_not_start_again_after_its_response_was_deleted():
@@ -188,7 +197,7 @@ def test_transport_call_does_not_start_again_after_its_response_was_deleted():
     assert call.error.code == "not_found"
 
 
-def test_streaming_retry_continues_its_half_open_attempt_beside_an_identical_call():
+def test_streaming_retry_beside_its_half_open_attempt_and_an_identical_call_pays_for_two_answers():
     cluster = create_cluster()
     other_call = cluster.open_stream(api="chat", is_sdk=True, answer_length=60)
     cluster.advance_time(0.5)
@@ -222,7 +231,7 @@ def test_streaming_retries_of_refused_calls_do_not_join_an_identical_call_that_i
         assert [response.error and response.error.code for response in responses] == ["overloaded"] * retry_count
 
 
-def test_streaming_retry_joins_its_own_attempt_that_a_proxy_still_acknowledges():
+def test_streaming_retry_pays_once_beside_its_own_attempt_that_a_proxy_still_acknowledges():
     cluster = create_cluster()
     earlier_call = cluster.open_stream(api="chat", is_sdk=True, answer_length=60)
     cluster.run_until(lambda: earlier_call.end)

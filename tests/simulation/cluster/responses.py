@@ -37,6 +37,7 @@ class Response:
         """The last offset or sequence number, from which another response can continue."""
         self.start_cursor = cursor
         self.status = self.receipt = self.end = self.error = None
+        self.headers = {}
         self.token_ids = []
         self.texts = []
         self.comments = []
@@ -98,7 +99,8 @@ class Response:
     def _receive_http_event(self, event):
         if isinstance(event, h11.Response):
             self.status, self.started_at = event.status_code, self._events.now
-            self.is_event_stream = dict(event.headers).get(b"content-type", b"").startswith(b"text/event-stream")
+            self.headers = dict(event.headers)
+            self.is_event_stream = self.headers.get(b"content-type", b"").startswith(b"text/event-stream")
         elif isinstance(event, h11.Data):
             self._body += event.data
             if self.is_event_stream:

@@ -288,7 +288,9 @@ async def test_wallet_and_receipt_come_from_the_ledger(api: Api) -> None:
     assert document == {
         "state": "settled",
         "reserved": 100,
+        "token_count": 30,
         "charged": 30,
+        "refunded": 0,
         "paid_worker_id": "worker-1",
         "paid_amount": 20,
     }

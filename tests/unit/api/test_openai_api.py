@@ -259,41 +259,17 @@ async def test_background_response_is_polled_and_cancelled(api: Api, sdk: openai
     assert await sdk.responses.retrieve(response.id) == cancelled_response
 
 
-async def test_automatic_retry_reads_the_first_attempts_stream(api: Api, sdk: openai.AsyncOpenAI) -> None:
+async def test_automatic_retry_gets_a_new_answer(api: Api, sdk: openai.AsyncOpenAI) -> None:
     completion_task = asyncio.create_task(sdk.chat.completions.create(**REQUEST))
     await wait_until(lambda: api.stream_service.streams and api.stream_service.streams[0].readers)
     stream = api.stream_service.streams[0]
     stream.append_tokens("a")
+    api.stream_service.set_answer("b")
     stream.fail_readers()
-    stream.append_tokens("b")
-    stream.finish()
-    assert (await completion_task).choices[0].message.content == "ab"
-    assert len(api.stream_service.streams) == 1
+    completion = await completion_task
+    assert (completion.id, completion.choices[0].message.content) == (api.stream_service.streams[1].info.receipt, "b")
 
 
 async def test_deliberate_repeat_gets_a_new_answer(api: Api, sdk: openai.AsyncOpenAI) -> None:
     api.stream_service.set_answer("a")
     assert len({(await sdk.chat.completions.create(**REQUEST)).id for _ in range(2)}) == 2
-
-
-@pytest.mark.parametrize("earlier_stream", ["missing", "expired", "cancelled"])
-async def test_retry_without_a_usable_stream_starts_exactly_one(api: Api, earlier_stream: str) -> None:
-    async def send_attempt(retry_count: int) -> dict:
-        headers = {"X-Stainless-Retry-Count": str(retry_count)}
-        return await (await api.send_request("POST", "/v1/chat/completions", json=REQUEST, headers=headers)).json()
-
-    if earlier_stream != "missing":
-        api.stream_service.set_answer("old", end_reason="cancelled" if earlier_stream == "cancelled" else "stop")
-        await send_attempt(0)
-        api.stream_service.streams[0].is_expired = earlier_stream == "expired"
-    earlier_stream_count = len(api.stream_service.streams)
-    api.stream_service.set_answer("new")
-    for retry_count in (1, 2):
-        assert (await send_attempt(retry_count))["choices"][0]["message"]["content"] == "new"
-    assert len(api.stream_service.streams) == earlier_stream_count + 1
-
-
-async def test_other_clients_get_no_derived_key(api: Api) -> None:
-    api.stream_service.set_answer("a")
-    await api.send_request("POST", "/v1/chat/completions", json=REQUEST)
-    assert api.stream_service.streams[0].request.idempotency_key is None
