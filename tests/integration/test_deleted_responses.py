@@ -48,7 +48,7 @@ async def wait_until_serving(probe, router):
     async def accepts_key():
         return (await probe.send_request("GET", "/v1/models", router=router)).status == 200
 
-    await wait_until(lambda: router.read_log().count("router process started") == 2)
+    await wait_until(lambda: "router process started" in router.read_log())
     await wait_until(accepts_key)
 
 

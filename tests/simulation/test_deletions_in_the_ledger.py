@@ -1,39 +1,16 @@
-"""A holder that may have missed a deletion asks the ledger before it serves a stream."""
+"""No history of faults lets a holder serve a stream whose deletion was confirmed, and its copy leaves the disk."""
 
 from functools import partial
 
 import pytest
 
-from nobleflow.protocol.errors import RequestError
+from nobleflow.journal.deletion_sync import SYNC_INTERVAL_SECONDS
 from nobleflow.protocol.identifiers import parse_receipt
 from tests.simulation.cluster.clients import Client
-from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
 from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.stored_streams import has_stored_copy, query_stream, store_two_streams
 from tests.simulation.test_graceful_exits import stop_gracefully
-
-
-def query_stream(cluster, router, client, *, deletes=False):
-    """Return the error's code, or None if the stream is served."""
-    outcomes = []
-    service = router.processes[0].core.stream_service
-    service.query_stream(
-        client.receipt, client.request.wallet_id, lambda outcome, _: outcomes.append(outcome), deletes=deletes
-    )
-    cluster.run_until(lambda: outcomes)
-    return outcomes[0].code if isinstance(outcomes[0], RequestError) else None
-
-
-def store_two_streams(router_count=3):
-    cluster = SimulatedCluster(router_count=router_count).start(worker_count=2)
-    clients = [cluster.open_stream(router=cluster.routers[0], answer_length=5) for _ in range(2)]
-    cluster.run_until(lambda: all(client.is_finished for client in clients))
-    segment_id = parse_receipt(clients[0].receipt).segment_id
-    cluster.run_until(
-        lambda: cluster.routers[0].processes[0].core.journal.get_phase(segment_id) == "closed", 60, step_seconds=0.5
-    )
-    cluster.advance_time(3)
-    return cluster, *clients
 
 
 @pytest.mark.parametrize("has_old_disk", [False, True], ids=["alone", "beside an old disk"])
@@ -60,7 +37,13 @@ def test_holder_that_missed_a_deletion_does_not_serve_the_stream(has_old_disk):
         assert reader.token_ids == kept.token_ids
 
 
-def test_holders_that_have_all_answered_each_other_need_no_ledger():
+def verify_read_needs_only_the_ledger(cluster, routers, client):
+    for outage_started_at, expected_code in ((None, None), (cluster.events.now, "unavailable"), (None, None)):
+        cluster.ledger.outage_started_at = outage_started_at
+        assert {query_stream(cluster, router, client) for router in routers} == {expected_code}
+
+
+def test_holders_that_have_all_restarted_serve_only_with_the_ledger():
     cluster, deleted, kept = store_two_streams()
     for router in cluster.routers:
         router.kill()
@@ -68,11 +51,9 @@ def test_holders_that_have_all_answered_each_other_need_no_ledger():
         router.start()
         cluster.advance_time(2)
     assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "not_found"
-    cluster.ledger.outage_started_at = cluster.events.now
 
-    for router in cluster.routers:
-        assert query_stream(cluster, router, deleted) == "not_found"
-        assert query_stream(cluster, router, kept) is None
+    assert {query_stream(cluster, router, deleted) for router in cluster.routers} == {"not_found"}
+    verify_read_needs_only_the_ledger(cluster, cluster.routers, kept)
 
 
 def list_holder_routers(cluster, client):
@@ -138,8 +119,7 @@ def test_two_connected_holders_serve_no_stream_that_the_third_deleted_with_a_new
     for router in isolated_routers:
         cluster.isolate_router(router, [deleting, non_holder])
     cluster.advance_time(20)
-    assert query_stream(cluster, deleting, deleted, deletes=True) == "unavailable"
-    assert query_stream(cluster, deleting, deleted) == "not_found"
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
     if not is_ledger_available:
         cluster.ledger.outage_started_at = cluster.events.now
 
@@ -188,7 +168,7 @@ def test_deletion_is_confirmed_with_one_first_member_retired_and_one_down():
     assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
 
 
-def test_new_disks_learn_of_retired_first_members_that_gossip_has_forgotten():
+def test_deletion_is_confirmed_on_new_disks_after_gossip_has_forgotten_two_first_members():
     cluster, deleted, kept = store_two_streams(5)
     deleting, *lost_routers = list_holder_routers(cluster, deleted)
     for router in lost_routers:
@@ -206,25 +186,23 @@ def test_new_disks_learn_of_retired_first_members_that_gossip_has_forgotten():
 
     assert query_stream(cluster, deleting, deleted) is None
     assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found"
-    cluster.ledger.outage_started_at = cluster.events.now
-    assert query_stream(cluster, deleting, kept) is None
+    verify_read_needs_only_the_ledger(cluster, [deleting], kept)
 
 
 @pytest.mark.parametrize("lost_role", ["one holder", "two non-holders"])
-def test_lost_routers_that_cannot_confirm_a_deletion_do_not_make_reads_depend_on_the_ledger(lost_role):
+def test_read_needs_only_the_ledger_after_a_loss_of_routers(lost_role):
     cluster, _, kept = store_two_streams(5)
     holders = list_holder_routers(cluster, kept)
     non_holders = [router for router in cluster.routers if router not in holders]
     for router in holders[2:] if lost_role == "one holder" else non_holders:
         cluster.lose_router(router)
     cluster.advance_time(20)
-    cluster.ledger.outage_started_at = cluster.events.now
 
-    assert query_stream(cluster, holders[0], kept) is None
+    verify_read_needs_only_the_ledger(cluster, holders[:1], kept)
 
 
 @pytest.mark.parametrize("fault", ["restart of all", "crash of one"])
-def test_retired_holder_does_not_make_reads_depend_on_the_ledger(fault):
+def test_read_needs_only_the_ledger_beside_a_retired_holder(fault):
     cluster, _, kept = store_two_streams(4)
     retire_router(cluster, list_holder_routers(cluster, kept)[2])
     if fault == "crash of one":
@@ -235,10 +213,8 @@ def test_retired_holder_does_not_make_reads_depend_on_the_ledger(fault):
         for router in cluster.routers:
             router.start()
     cluster.advance_time(5)
-    cluster.ledger.outage_started_at = cluster.events.now
 
-    for router in cluster.routers:
-        assert query_stream(cluster, router, kept) is None
+    verify_read_needs_only_the_ledger(cluster, cluster.routers, kept)
 
 
 def test_deletion_outlives_the_retirement_of_both_holders_that_stored_it():
@@ -265,7 +241,7 @@ def test_holder_that_is_cut_off_from_peers_and_ledger_serves_nothing():
     assert query_stream(cluster, cluster.routers[0], kept) == "unavailable"
 
 
-def test_reads_need_no_ledger_after_a_restart_beside_a_replaced_holder():
+def test_read_needs_only_the_ledger_after_a_restart_beside_a_replaced_holder():
     cluster, _, kept = store_two_streams(4)
     survivor, restarted, lost = list_holder_routers(cluster, kept)
     cluster.lose_router(lost)
@@ -274,9 +250,8 @@ def test_reads_need_no_ledger_after_a_restart_beside_a_replaced_holder():
     cluster.advance_time(1)
     restarted.start()
     cluster.advance_time(10)
-    cluster.ledger.outage_started_at = cluster.events.now
 
-    assert query_stream(cluster, survivor, kept) is None
+    verify_read_needs_only_the_ledger(cluster, [survivor], kept)
 
 
 def restore_backup_beyond_partition(cluster, restored, backup, isolated):
@@ -298,17 +273,48 @@ def delete_stream_beyond_partition(cluster, client):
     restore_backup_beyond_partition(cluster, restored, backup, deleting)
 
 
-def test_holders_that_missed_a_deletion_fetch_it_before_an_outage_of_the_ledger():
+def test_holders_that_missed_a_deletion_erase_their_copies_without_a_read_or_a_peer():
     cluster, deleted, kept = store_two_streams()
+    cluster.advance_time(40)  # The logs leave the disks.
     delete_stream_beyond_partition(cluster, deleted)
-    cluster.ledger.outage_started_at = cluster.events.now
+    for router in cluster.routers:
+        cluster.isolate_router(router)
+    cluster.advance_time(SYNC_INTERVAL_SECONDS)
 
-    for router in cluster.routers[1:]:
-        assert query_stream(cluster, router, deleted) == "not_found"
-        assert query_stream(cluster, router, kept) is None
+    for router in cluster.routers:
+        assert not has_stored_copy(router, deleted) and has_stored_copy(router, kept)
 
 
-def test_list_of_deletions_from_before_a_partition_does_not_end_the_staleness(monkeypatch):
+def test_isolated_holder_erases_its_copy_of_a_deleted_stream():
+    cluster, deleted, kept = store_two_streams()
+    deleting, _, isolated = cluster.routers
+    cluster.isolate_router(isolated)
+    cluster.advance_time(40)
+    assert query_stream(cluster, deleting, deleted, deletes=True) == "not_found" and has_stored_copy(isolated, deleted)
+
+    cluster.run_until(lambda: not has_stored_copy(isolated, deleted), SYNC_INTERVAL_SECONDS + 2)
+    assert has_stored_copy(isolated, kept)
+
+
+def test_deletion_that_only_routers_have_stored_reaches_the_ledger_at_their_next_start():
+    """As release 0.3.0 left it. The holder that missed it never meets one that has it."""
+    cluster, deleted, kept = store_two_streams()
+    first, second, absent = cluster.routers
+    absent.kill()
+    cluster.run_until(lambda: first.processes[0].core.journal.delete_archive_item(*parse_receipt(deleted.receipt)))
+    first.kill()
+    second.kill()
+    assert not any(subject.startswith("deletion:") for subject in cluster.ledger.state.fences)
+    first.start()
+    cluster.advance_time(1)
+    first.kill()
+    absent.start()
+    cluster.advance_time(1)
+
+    assert [query_stream(cluster, absent, client) for client in (deleted, kept)] == ["not_found", None]
+
+
+def test_list_of_deletions_from_before_a_partition_does_not_replace_a_lookup(monkeypatch):
     cluster, deleted, _ = store_two_streams()
     deleting, restored, absent = cluster.routers
     delayed_replies = []
@@ -345,20 +351,6 @@ def test_deletion_is_not_confirmed_with_the_report_of_a_holder_that_has_since_lo
     assert not (is_confirmed and query_stream(cluster, absent, deleted) is None)
 
 
-def test_one_silent_holder_does_not_make_reads_ask_the_ledger(monkeypatch):
-    cluster, _, kept = store_two_streams()
-    cluster.lose_router(cluster.routers[2])
-    cluster.advance_time(10)
-    lookups = []
-    monkeypatch.setattr(LedgerLink, "submit_deletion", lambda link, operation, callback: lookups.append(operation))
-
-    reader = Client(cluster, kept.request, kept.receipt)
-    reader.connect(cluster.routers[0])
-    assert query_stream(cluster, cluster.routers[0], kept) is None
-    cluster.run_until(lambda: reader.is_finished, 0.7)
-    assert reader.token_ids == kept.token_ids and lookups == []
-
-
 @pytest.mark.parametrize("is_ledger_available", [True, False], ids=["outage after the drains", "outage before them"])
 def test_deletion_on_two_retired_holders_is_not_served_during_an_outage_of_the_ledger(is_ledger_available):
     cluster, deleted, kept = store_two_streams()
@@ -378,11 +370,11 @@ def test_deletion_on_two_retired_holders_is_not_served_during_an_outage_of_the_l
 
     for router in cluster.routers:
         assert query_stream(cluster, router, deleted) == ("not_found" if is_ledger_available else "unavailable")
-        assert query_stream(cluster, router, kept) == (None if is_ledger_available else "unavailable")
+        assert query_stream(cluster, router, kept) == "unavailable"
 
 
 @pytest.mark.parametrize("fault", ["drains during the outage", "restart of all before it"])
-def test_two_retired_holders_do_not_make_reads_depend_on_the_ledger(fault):
+def test_read_needs_only_the_ledger_beside_two_retired_holders(fault):
     cluster, _, kept = store_two_streams(5)
     if fault == "drains during the outage":
         cluster.ledger.outage_started_at = cluster.events.now
@@ -394,7 +386,97 @@ def test_two_retired_holders_do_not_make_reads_depend_on_the_ledger(fault):
         for router in cluster.routers:
             router.start()
         cluster.advance_time(5)
-        cluster.ledger.outage_started_at = cluster.events.now
+
+    verify_read_needs_only_the_ledger(cluster, cluster.routers, kept)
+
+
+def partition_with_drained_holder(cluster):
+    """Return a router that confirms deletions, and a holder beyond the partition that misses only that router."""
+    deleting, *isolated_routers = cluster.routers
+    cluster.add_router()
+    connected_routers = [deleting, cluster.routers[-1]]
+    for router in isolated_routers:
+        cluster.isolate_router(router, connected_routers)
+    cluster.advance_time(20)
+    for router in connected_routers:
+        router.processes[0]._membership.retire_router(isolated_routers[0].router_id)
+    cluster.advance_time(10)
+    return deleting, isolated_routers[1]
+
+
+def partition_with_outdated_retirement(cluster):
+    """Like `partition_with_drained_holder`, but the confirming router has missed the return of a drained holder."""
+    deleting, returned, other = cluster.routers
+    retire_router(cluster, returned)
+    deleting.kill()
+    cluster.routers.append(cluster.lost_routers.pop())
+    returned.start()
+    cluster.advance_time(10)
+    for router in returned, other:
+        cluster.isolate_router(router, [deleting])
+    for _ in range(2):
+        cluster.add_router()
+        cluster.isolate_router(cluster.routers[-1], [returned, other])
+    deleting.start()
+    cluster.advance_time(20)
+    return deleting, other
+
+
+@pytest.mark.parametrize("create_partition", [partition_with_drained_holder, partition_with_outdated_retirement])
+def test_holder_beyond_a_partition_serves_no_deleted_stream_although_its_peer_counts_as_retired(create_partition):
+    cluster, client, _ = store_two_streams()
+    deleting_router, reading_router = create_partition(cluster)
+
+    assert query_stream(cluster, deleting_router, client, deletes=True) == "not_found"
+    assert query_stream(cluster, reading_router, client) == "not_found"
+
+
+def test_deletion_outlives_a_retirement_and_an_old_disk_without_the_ledger():
+    cluster, client, _ = store_two_streams()
+    absent_router, restored_router, retired_router = cluster.routers
+    absent_router.kill()
+    backup = restored_router.disks[0].copy()
+    assert query_stream(cluster, restored_router, client, deletes=True) == "not_found"
+    cluster.ledger.outage_started_at = cluster.events.now
+    for router in restored_router, retired_router:
+        router.kill()
+    restored_router.disks[0] = backup
+    for router in absent_router, restored_router:
+        router.start()
+    retire_router(cluster, retired_router)
+
+    assert query_stream(cluster, absent_router, client) == "unavailable"
+
+
+def test_deletion_outlives_old_disks_on_all_holders():
+    cluster, deleted, kept = store_two_streams()
+    backups = [router.disks[0].copy() for router in cluster.routers]
+    assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "not_found"
+    for router, backup in zip(cluster.routers, backups, strict=True):
+        router.kill()
+        router.disks[0] = backup
+    for router in cluster.routers:
+        router.start()
 
     for router in cluster.routers:
-        assert query_stream(cluster, router, kept) is None
+        assert [query_stream(cluster, router, client) for client in (deleted, kept)] == ["not_found", None]
+
+
+@pytest.mark.parametrize("absence", ["crash", "pause"])
+def test_copy_that_an_empty_disk_takes_from_a_stale_holder_serves_only_the_kept_stream(absence):
+    cluster, deleted, kept = store_two_streams()
+    emptied, crashed, absent = cluster.routers
+    absent.kill() if absence == "crash" else absent.pause()
+    cluster.isolate_router(absent)
+    assert query_stream(cluster, emptied, deleted, deletes=True) == "not_found"
+    crashed.kill()
+    emptied.kill()
+    emptied.disks[0] = MemoryDisk()
+    cluster.network.blocked_links.clear()
+    absent.start() if absence == "crash" else absent.resume()
+    emptied.start()
+    assert query_stream(cluster, absent, deleted) == "not_found"
+    cluster.run_until(lambda: has_stored_copy(emptied, kept))
+    absent.kill()
+
+    assert [query_stream(cluster, emptied, client) for client in (deleted, kept)] == ["not_found", None]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.test_deletions_in_the_ledger import query_stream
+from tests.simulation.stored_streams import query_stream
 from tests.simulation.test_graceful_exits import assert_resumption
 from tests.simulation.test_router_loss_scenarios import assert_progress, start_stream
 

@@ -4,13 +4,15 @@ import pytest
 
 from nobleflow.dataplane.token_store import LogRow
 from nobleflow.protocol.credentials import sign_api_key, sign_resume_token, verify_api_key
+from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.protocol.ledger import RecordDeletion
 from nobleflow.streams.vocabularies import VocabularyCatalog
 from tests.simulation.cluster.attrition import add_router_of_another_model
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.requests import SECRETS
 from tests.simulation.cluster.responses import NativeResponse
-from tests.simulation.test_deletions_in_the_ledger import query_stream
+from tests.simulation.stored_streams import query_stream
 
 
 def count_missing_items(cluster):
@@ -87,17 +89,18 @@ def test_snapshot_restores_every_field_of_streams_in_every_state():
     assert describe_streams(segment) == expected and len(expected) == len(variants)
 
 
-def test_stream_that_is_deleted_before_its_settlement_is_still_billed_and_never_archived():
+def test_deletion_waits_for_the_settlement_so_the_stream_is_billed_and_then_erased():
     cluster = SimulatedCluster().start(1)
     client = cluster.open_stream(answer_length=20)
     cluster.run_until(lambda: client.token_ids)
     cluster.ledger.outage_started_at = cluster.events.now
     cluster.run_until(lambda: client.is_finished)
     assert query_stream(cluster, cluster.routers[0], client, deletes=True) == "unavailable"
-    assert [query_stream(cluster, router, client) for router in cluster.routers] == ["not_found"] * 3
+    assert [query_stream(cluster, router, client) for router in cluster.routers] == [None] * 3
 
     cluster.ledger.outage_started_at = None
     assert query_stream(cluster, cluster.routers[0], client, deletes=True) == "not_found"
+    assert [query_stream(cluster, router, client) for router in cluster.routers] == ["not_found"] * 3
     cluster.run_until(lambda: not cluster.describe_remaining_work(), 60)
     cluster.advance_time(3)
     record = cluster.ledger.get_record(client.receipt)
@@ -106,17 +109,16 @@ def test_stream_that_is_deleted_before_its_settlement_is_still_billed_and_never_
     assert not any(client.receipt.encode() in data for item in cluster.routers for data in item.disks[0].files.values())
 
 
-def test_resume_token_does_not_find_a_deleted_stream():
+@pytest.mark.parametrize("path_suffix", ["", "/assignments"])
+def test_resume_token_does_not_find_a_deleted_stream(path_suffix):
     cluster = SimulatedCluster().start(1)
     client = cluster.open_stream(answer_length=20)
-    cluster.run_until(lambda: client.token_ids)
-    cluster.ledger.outage_started_at = cluster.events.now
     cluster.run_until(lambda: client.is_finished)
+    cluster.advance_time(2)
     request, receipt, processes = client.request, client.receipt, cluster.list_processes()
-    processes[0].core.stream_service.query_stream(receipt, request.wallet_id, lambda *_: None, deletes=True)
-    cluster.advance_time(1)
+    cluster.ledger.apply_operation(RecordDeletion(*parse_receipt(receipt)))
     api_key = verify_api_key(SECRETS, sign_api_key(SECRETS, request.wallet_id, request.key_id))
-    target = f"/v1/streams/{receipt}/assignments?resume_token={sign_resume_token(SECRETS, api_key, receipt)}"
+    target = f"/v1/streams/{receipt}{path_suffix}?resume_token={sign_resume_token(SECRETS, api_key, receipt)}"
 
     data = request.encode_http("GET", target)
     responses = [NativeResponse(process, data, handle_update=lambda _: None) for process in processes]

@@ -58,9 +58,9 @@ async def wait_for_answer(request: Request, new_stream: NewStream, open_reader: 
 
 
 async def read_answer(request: Request, info: StreamInfo) -> Answer:
-    """The stream must have ended."""
+    """The stream must have ended, and this request must have ruled out its deletion, as `query_stream` does."""
     sink = AnswerSink(request)
-    await sink.run_reader(build_reader_opener(request, info.receipt, info.wallet_id))
+    await sink.run_reader(build_reader_opener(request, info.receipt, info.wallet_id, checks_deletion=False))
     return sink.answer
 
 

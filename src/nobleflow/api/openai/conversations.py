@@ -6,6 +6,7 @@ import itertools
 
 import msgspec
 
+from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.openai.answers import read_answer
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import OpenAiError
@@ -14,7 +15,8 @@ from nobleflow.api.routing import Request
 from nobleflow.api.sinks import query_stream
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.protocol.identifiers import decode_receipt, matches_wallet
+from nobleflow.protocol.identifiers import matches_wallet
+from nobleflow.protocol.ledger import FindDeletions
 from nobleflow.protocol.streams import StreamInfo, StreamSummary
 from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
 
@@ -59,8 +61,9 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
     with reservations:
         if body.previous_response_id or reference_count:  # Their size is known only once they are in memory.
             reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, context.max_request_bytes))
+        receipts = await _find_undeleted_receipts(request, wallet_id, body)
         if body.previous_response_id:
-            summary = await _find_previous_response(request, wallet_id, body.previous_response_id)
+            summary = await _find_previous_response(request, wallet_id, body.previous_response_id, receipts)
             earlier_messages = _decode_request(summary.generation_request).messages or []
             add_referenced_messages(*earlier_messages[decode_attributes(summary.info).has_instructions :])
             add_referenced_messages(await _read_message(request, summary.info))
@@ -68,7 +71,7 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
                 messages[-2:] = [ChatMessage("assistant", messages[-2].content + messages[-1].content)]
         for item in items:
             if item.is_reference:
-                summary = await _find_item(request, wallet_id, item.id or "")
+                summary = await _find_item(request, wallet_id, item.id or "", receipts)
                 add_referenced_messages(await _read_message(request, summary.info))
             else:
                 messages.append(item.to_chat_message())
@@ -99,19 +102,37 @@ async def _read_message(request: Request, info: StreamInfo) -> ChatMessage:
     return ChatMessage("assistant", (await read_answer(request, info)).content)
 
 
-async def _find_previous_response(request: Request, wallet_id: str, receipt: str) -> StreamSummary:
-    summary = await _find_ended_stream(request, wallet_id, receipt, "previous_response_id")
+async def _find_undeleted_receipts(request: Request, wallet_id: str, body: ResponseBody) -> set[str]:
+    """Return the wallet's receipts that `body` refers to and that are not deleted. One lookup covers all of them."""
+    receipts = set()
+    for _, reference_id in list_references(body):
+        with contextlib.suppress(ValueError):
+            if matches_wallet(receipt := _convert_item_id(reference_id or ""), wallet_id):
+                receipts.add(receipt)
+    if receipts:
+        receipts.difference_update((await call_ledger(request.context, FindDeletions(sorted(receipts)))).receipts)
+    return receipts
+
+
+def _convert_item_id(item_id: str) -> str:
+    return item_id.replace("msg_", "nf_", 1)
+
+
+async def _find_previous_response(request: Request, wallet_id: str, receipt: str, receipts: set[str]) -> StreamSummary:
+    parameter = "previous_response_id"
+    summary = await _find_ended_stream(request, wallet_id, receipt, parameter) if receipt in receipts else None
     if summary is None or not summary.generation_request:
         message = (
             f"Previous response with id {receipt[:80]!r} not found. {_RETENTION_NOTE} A prompt is kept only for "
             "responses without store=false. Send the whole conversation in input instead."
         )
-        raise OpenAiError(400, "previous_response_not_found", message, "previous_response_id")
+        raise OpenAiError(400, "previous_response_not_found", message, parameter)
     return summary
 
 
-async def _find_item(request: Request, wallet_id: str, item_id: str) -> StreamSummary:
-    summary = await _find_ended_stream(request, wallet_id, item_id.replace("msg_", "nf_", 1), "input")
+async def _find_item(request: Request, wallet_id: str, item_id: str, receipts: set[str]) -> StreamSummary:
+    receipt = _convert_item_id(item_id)
+    summary = await _find_ended_stream(request, wallet_id, receipt, "input") if receipt in receipts else None
     if summary is None:
         message = (
             f"Item with id {item_id[:80]!r} not found. {_RETENTION_NOTE} Send the item's content instead of a "
@@ -123,12 +144,6 @@ async def _find_item(request: Request, wallet_id: str, item_id: str) -> StreamSu
 
 async def _find_ended_stream(request: Request, wallet_id: str, receipt: str, parameter: str) -> StreamSummary | None:
     """Return None for a stream that is unknown, expired or another wallet's."""
-    try:
-        decode_receipt(receipt)
-    except ValueError:
-        return None
-    if not matches_wallet(receipt, wallet_id):
-        return None
     try:
         summary = await _wait_for_cancellation(request, wallet_id, receipt, includes_prompt=parameter != "input")
     except RequestError as error:
@@ -147,7 +162,9 @@ async def _wait_for_cancellation(
     loop = asyncio.get_running_loop()
     deadline = loop.time() + MAX_RELEASE_WAIT_SECONDS
     while True:
-        summary, _ = await query_stream(request, receipt, wallet_id, includes_prompt=includes_prompt)
+        summary, _ = await query_stream(
+            request, receipt, wallet_id, includes_prompt=includes_prompt, checks_deletion=False
+        )
         if summary.end or summary.info.is_background or loop.time() >= deadline:
             return summary
         await asyncio.sleep(_CANCELLATION_POLL_SECONDS)
