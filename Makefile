@@ -45,6 +45,7 @@ format: .venv/installed-dev
 install: .venv/installed-dev
 	scripts/install-postgres
 	scripts/install-test-tools
+	scripts/install-llama-server
 	npm ci --prefix clients/javascript --no-audit --no-fund
 	$(BIN)/nobleflow compile
 	$(MAKE) fastpath

@@ -132,7 +132,7 @@ async def test_worker_remembers_discovered_routers_across_a_pause(start_cluster,
 
 
 async def test_worker_follows_the_restarts_of_its_llama_server(
-    start_cluster, start_worker, allocate_port, tmp_path
+    start_cluster, start_worker, allocate_port, tmp_path, monkeypatch
 ) -> None:
     async def read_event(name: str) -> dict:
         while (event := json.loads(await read_line(worker)))["event"] != name:
@@ -145,11 +145,12 @@ async def test_worker_follows_the_restarts_of_its_llama_server(
         server.properties["default_generation_settings"]["n_ctx"] = context_tokens
         return server
 
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "state"))
     port, model_file = allocate_port(), tmp_path / "model.gguf"
     model_file.write_bytes(b"weights")
     async with create_server(CONTEXT_TOKENS).http_server:
         options = ("--llama-server", f"http://127.0.0.1:{port}", "--model", "model", "--json")
-        entry = (await run_command("fingerprint", *options, cwd=tmp_path)).stdout
+        entry = (await run_command("fingerprint", *options, "--trust-llama-server", cwd=tmp_path)).stdout
         cluster = await start_cluster(router_options={"models": f"[{entry}]"})
     credential = sign_worker_credential(cluster.secrets, "volunteer")
     worker = await start_worker("--router", cluster.worker_urls[0], credential=credential, back_end=options)
@@ -167,7 +168,11 @@ async def test_worker_follows_the_restarts_of_its_llama_server(
 
     await read_event("waiting")
     model_file.write_bytes(b"other weights")
-    async with create_server(500).http_server:
+    server = create_server(500)
+    server.is_loading = True
+    async with server.http_server:
+        await wait_until(lambda: server.loading_reply_count)
+        server.is_loading = False
         error = (await worker.communicate())[1].decode()
     assert worker.returncode == 1
     assert "GGUF file differs" in error and "context_tokens=500 and needs 2000" in error and "template" not in error
@@ -291,7 +296,7 @@ async def test_restarted_worker_refuses_a_file_that_was_replaced_under_a_remote_
 
     async def read_startup_error():
         options = ("--llama-server", str(server.http_server.make_url("")), "--model", "model", "--json")
-        options += ("--pause-dir", "/proc/pauses")  # Under the systemd unit, it is not writable.
+        options += ("--pause-dir", "/proc/pauses", "--trust-llama-server")  # The systemd unit cannot write pauses.
         worker = await start_worker("--router", f"ws://127.0.0.1:{allocate_port()}", back_end=options)
         if await read_line(worker):
             worker.kill()

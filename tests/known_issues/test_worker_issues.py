@@ -1,6 +1,5 @@
 """Open bugs in what routers and workers believe of each other. Each test asserts the promised behavior."""
 
-from contextlib import aclosing, suppress
 from math import inf
 
 import pytest
@@ -8,7 +7,6 @@ import pytest
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
-from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation import test_worker_trust
 from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
@@ -16,28 +14,11 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.test_harmful_prompts import LONG_PROMPT_LENGTH, crash_back_end, replace_long_preparations
 from tests.simulation.test_invalid_output import settle_stream
 from tests.simulation.test_stream_progress import ATTRACTIVE_PROFILE
-from tests.unit.worker.fake_llama_server import FakeLlamaServer
-from tests.unit.worker.test_llama_model import get_fingerprint
 
 
 @pytest.fixture(autouse=True)
 def disable_rebalancing(monkeypatch):
     monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-2: the fingerprint is that of the new file")
-async def test_edge_2_fingerprint_of_a_remote_server_is_that_of_its_loaded_weights(tmp_path):
-    """Like a server on another machine, the fake has no local process that is named llama-server."""
-    model_file = tmp_path / "model.gguf"
-    model_file.write_bytes(b"weights")
-    server = FakeLlamaServer(model_file).http_server
-    async with server, aclosing(LlamaClient(str(server.make_url("")))) as client:
-        loaded_fingerprint = await get_fingerprint(client)
-
-        model_file.write_bytes(b"other weights")
-
-        with suppress(LlamaServerError):  # A refusal is correct too.
-            assert await get_fingerprint(client) == loaded_fingerprint
 
 
 def start_stream_beside_liars(trait, liar_count):

@@ -16,6 +16,7 @@ from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, ChatMessage, GenerationRequest, ModelConfig, TokenId
 from nobleflow.protocol.ledger import FindIdempotencyKey
+from nobleflow.protocol.sampling import Probability, TopK
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.vocabulary import MAX_TOKEN_BYTES
 
@@ -52,9 +53,9 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     model: str
     ignore_eos: bool = False
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
-    top_p: Annotated[float, Meta(ge=0, le=1)] | None = None
-    top_k: Annotated[int, Meta(ge=0, lt=1 << 31)] | None = None
-    min_p: Annotated[float, Meta(ge=0, le=1)] | None = None
+    top_p: Probability | None = None
+    top_k: TopK | None = None
+    min_p: Probability | None = None
     seed: Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)] | None = None
     frequency_penalty: Penalty | None = None
     presence_penalty: Penalty | None = None
@@ -149,11 +150,14 @@ class ParsedRequest:
             self.new_stream.generation_request = _encode_msgpack(self._generation_request)
 
     def apply_model(self, model: ModelConfig) -> None:
-        """Set the token limits, or raise RequestError if the request does not fit `model`."""
+        """Set the token limits and the sampling defaults, or raise RequestError if the request does not fit `model`."""
         min_token_count, estimate = _count_prompt_tokens(self._generation_request.messages, self._token_id_count)
         self.new_stream.max_tokens = _choose_max_tokens(model, min_token_count, self._max_tokens)
         self.new_stream.prompt_token_estimate = min(estimate, model.context_tokens)
         self.new_stream.context_tokens = model.context_tokens
+        if model.sampling:
+            request = self._generation_request.apply_defaults(model.sampling)
+            self.new_stream.generation_request = _encode_msgpack(request)
 
 
 async def find_accepted_stream(context: ApiContext, new_stream: NewStream) -> str | None:

@@ -42,6 +42,7 @@ from nobleflow.worker.status import Event
 from nobleflow.worker.threads import DaemonExecutor
 
 CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
+LLAMA_API_KEY_VARIABLE = "NOBLEFLOW_LLAMA_API_KEY"
 
 SIMULATED_SLOT_COUNT = 4
 
@@ -51,6 +52,12 @@ app = typer.Typer()
 _LLAMA_SERVER_OPTION = declare_option("llama-server", "URL of the llama.cpp server that runs the model.")
 _MODEL_OPTION = declare_option("model", "The name of that server's model at the routers.")
 _MODEL_FILE_OPTION = declare_option("model-file", "That server's GGUF file. Default: the path that it reports.")
+_LLAMA_API_KEY_FILE_OPTION = declare_option(
+    "llama-api-key-file", f"Holds the key of that server's --api-key. Default: ${LLAMA_API_KEY_VARIABLE}."
+)
+_TRUST_LLAMA_SERVER_OPTION = declare_option(
+    "trust-llama-server", "Vouch that a server whose process is not visible has loaded the model's file and options."
+)
 
 
 @app.command("worker")
@@ -89,6 +96,8 @@ def run_worker(
     llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
     model: Annotated[str | None, _MODEL_OPTION] = None,
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
+    llama_api_key_file: Annotated[Path | None, _LLAMA_API_KEY_FILE_OPTION] = None,
+    trust_llama_server: Annotated[bool, _TRUST_LLAMA_SERVER_OPTION] = False,
     pause_dir: PauseDirOption = DEFAULT_PAUSE_DIR,
     allow_plaintext: AllowPlaintextOption = False,
     as_json: JsonOption = False,
@@ -125,15 +134,12 @@ def run_worker(
         # Imported here because aiohttp doubles the start-up time of a simulated worker.
         from nobleflow.worker.llama_back_end import LlamaBackEnd
         from nobleflow.worker.llama_client import LlamaClient
+        from nobleflow.worker.llama_weights import WeightsVerifier
 
-        async with aclosing(LlamaClient(url)) as client:
+        async with aclosing(LlamaClient(url, _load_llama_api_key(llama_api_key_file))) as client:
+            verifier = WeightsVerifier(client.url, DEFAULT_PAUSE_DIR, is_trusted=trust_llama_server)
             back_end = LlamaBackEnd(
-                client,
-                model,
-                model_file=model_file,
-                slot_count=slots,
-                print_event=print_event,
-                state_directory=DEFAULT_PAUSE_DIR,
+                client, model, verifier, model_file=model_file, slot_count=slots, print_event=print_event
             )
             await create_runner(back_end).run()
 
@@ -154,6 +160,8 @@ def print_fingerprint(
     llama_server: Annotated[str, _LLAMA_SERVER_OPTION],
     model: Annotated[str, _MODEL_OPTION],
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
+    llama_api_key_file: Annotated[Path | None, _LLAMA_API_KEY_FILE_OPTION] = None,
+    trust_llama_server: Annotated[bool, _TRUST_LLAMA_SERVER_OPTION] = False,
     vocabulary_file: Annotated[
         Path | None, declare_option("vocabulary-file", "Where to write it. Default: FINGERPRINT.vocabulary.json.")
     ] = None,
@@ -161,12 +169,16 @@ def print_fingerprint(
 ) -> None:
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
-    from nobleflow.worker.llama_model import detect_reasoning_format, export_vocabulary, identify_model
+    from nobleflow.worker.llama_model import detect_reasoning_format, examine_model, export_vocabulary
+    from nobleflow.worker.llama_sampling import export_sampling_defaults
+    from nobleflow.worker.llama_weights import WeightsVerifier
 
     async def print_model_config() -> None:
-        async with aclosing(LlamaClient(llama_server)) as client:
-            properties = await client.get_properties()
-            identity = await identify_model(client, properties, model_file)
+        async with aclosing(LlamaClient(llama_server, _load_llama_api_key(llama_api_key_file))) as client:
+            verifier = WeightsVerifier(client.url, DEFAULT_PAUSE_DIR, is_trusted=trust_llama_server)
+            loaded_model = await examine_model(client, model_file, verifier)
+            properties, identity = loaded_model.properties, loaded_model.identity
+            sampling = await export_sampling_defaults(client, loaded_model.default_options, properties.context_tokens)
             fingerprint = identity.compute_fingerprint(properties.context_tokens)
             reasoning = await detect_reasoning_format(client, properties)
             vocabulary = await export_vocabulary(client, fingerprint, reasoning)
@@ -182,6 +194,7 @@ def print_fingerprint(
             vocabulary_file=str(path),
             reasoning=reasoning,
             fingerprint_parts=identity.compute_parts(properties.context_tokens),
+            sampling=sampling,
         )
         if as_json:
             print_json(config)
@@ -220,6 +233,18 @@ def parse_router_urls(values: list[str], *, allow_plaintext: bool) -> list[str]:
         if parts.scheme == "ws" and not (allow_plaintext or is_loopback(parts.hostname)):
             raise ConfigError(f"router={url!r} would send the credential unencrypted: use wss:// or --allow-plaintext")
     return urls
+
+
+def _load_llama_api_key(key_file: Path | None) -> str:
+    """Like the server's --api-key-file, the file may list several keys."""
+    try:
+        text = read_text_file(key_file) if key_file else os.environ.get(LLAMA_API_KEY_VARIABLE, "")
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"cannot read llama_api_key_file={key_file}: {error}") from error
+    key = text.strip().partition("\n")[0].strip()
+    if not key.isprintable():
+        raise ConfigError(f"the key in --llama-api-key-file or ${LLAMA_API_KEY_VARIABLE} has a control character")
+    return key
 
 
 def _load_credentials(credential_file: Path | None) -> CredentialStore:

@@ -4,9 +4,10 @@ import hashlib
 from math import sqrt
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from nobleflow.protocol.reasoning import ReasoningFormat
+from nobleflow.protocol.sampling import REQUEST_SAMPLING_FIELDS, SamplerOptions, SamplingDefaults
 
 MAX_ANSWER_TOKENS = 131_072
 PREFILL_DOUBLING_TOKENS = 10_000
@@ -38,15 +39,27 @@ class GenerationRequest(Struct, omit_defaults=True):
     presence_penalty: float | None = None
     min_p: float | None = None
     repetition_penalty: float | None = None
+    sampler_options: SamplerOptions | None = None
+
+    def apply_defaults(self, defaults: SamplingDefaults) -> "GenerationRequest":
+        values = structs.asdict(defaults)
+        options = SamplerOptions(**{name: values[name] for name in SamplerOptions.__struct_fields__})
+        return structs.replace(
+            self,
+            sampler_options=None if options == SamplerOptions() else options,
+            **{name: values[name] for name in REQUEST_SAMPLING_FIELDS if getattr(self, name) is None},
+        )
 
 
 class FingerprintParts(Struct, frozen=True):
-    """What a fingerprint covers, so that a refused worker can say what differs. The strings are hashes."""
+    """What a fingerprint covers, so that a refused worker can say what differs. The first three are hashes."""
 
     model_file: str
     chat_template: str
     sample_prompts: str
     context_tokens: int
+    model_options: tuple[str, ...] = ()
+    """The options of llama-server that change the model's output, with a hash in place of each path."""
 
 
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -69,6 +82,8 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     It is off because an application that relies on its tools would silently get answers without them. Turn it on for
     Open WebUI. See journal/openai-compatibility.md.
     """
+    sampling: SamplingDefaults | None = None
+    """The reference server's defaults. Without them, workers use those of the model's file."""
 
     def compute_fingerprint_digest(self) -> bytes:
         return compute_fingerprint_digest(self.fingerprint)

@@ -166,6 +166,9 @@ class WorkerAgent:
             self._expiry_timer = self._timers.call_later(UNASSIGNED_JOB_TIMEOUT_SECONDS, self._expire_unassigned_jobs)
         self._observer.handle_disconnected(reason)
 
+    def handle_recovered(self) -> None:
+        self._observer.handle_recovered()
+
     def handle_rejected(self, message: str) -> None:
         self.close()
         self._observer.handle_rejected(message)

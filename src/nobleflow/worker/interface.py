@@ -138,6 +138,9 @@ class WorkerObserver:
     def handle_disconnected(self, reason: str) -> None:
         """The connection was lost, or an attempt failed while there was none."""
 
+    def handle_recovered(self) -> None:
+        """The connection of the last `handle_connected` works again, after `handle_disconnected`."""
+
     def handle_served_models(self, models: list[ServedModel]) -> None:
         """Precedes a router's rejection. The list is empty unless the worker's model is the cause."""
 

@@ -55,6 +55,9 @@ class LinkListener(Protocol):
 
     def handle_disconnected(self, reason: str) -> None: ...
 
+    def handle_recovered(self) -> None:
+        """The connection that was reported as silent has delivered a frame."""
+
     def handle_rejected(self, message: str) -> None: ...
 
 
@@ -64,6 +67,7 @@ class _Channel:
     def __init__(self, link: "RouterLink", dialer: Dialer, url: str, now: float) -> None:
         self.link = link
         self.url = url
+        self.is_silent = False
         self.dialed_at = now
         self.received_at = now
         self.is_tcp_connected = self.is_open = False
@@ -197,6 +201,9 @@ class RouterLink:
             self.handle_failure(channel, frame.message, frame.is_permanent)
         elif channel is self._current:
             channel.received_at = self._clock.monotonic()
+            if channel.is_silent:
+                channel.is_silent = False
+                self._listener.handle_recovered()
             if isinstance(frame, Move):
                 self.move(frame.router_url, frame.prefers_spare)
                 return
@@ -273,6 +280,7 @@ class RouterLink:
             return
         # A late timer means that this process was suspended, and the router's frames may be unread in the socket.
         if now - due_time < PING_INTERVAL_SECONDS:
+            channel.is_silent = True
             self._start_dialing()
             self._listener.handle_disconnected(f"{channel.url}: no frame for {now - channel.received_at:.1f} s")
             self._schedule_silence_check(channel, ROUTER_TIMEOUT_SECONDS)

@@ -8,6 +8,7 @@ See journal/llama-server-continuation.md.
 import asyncio
 import time
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 
 import msgspec
@@ -16,6 +17,7 @@ from nobleflow.protocol.worker import compute_tokenization_timeout
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
+from nobleflow.worker.llama_sampling import ServerSampler, is_seeded
 from nobleflow.worker.llama_slots import Slot, select_slot
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
@@ -41,12 +43,18 @@ class _SlotJob:
 
 class LlamaGenerator:
     def __init__(
-        self, client: LlamaClient, profile: GeneratorProfile, predictor: StepPredictor, context_tokens: int
+        self,
+        client: LlamaClient,
+        sampler: ServerSampler,
+        profile: GeneratorProfile,
+        predictor: StepPredictor,
+        context_tokens: int,
     ) -> None:
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
         self._client = client
+        self._sampler = sampler
         self._predictor = predictor
         self._context_tokens = context_tokens
         self._listener: GeneratorListener
@@ -209,7 +217,8 @@ class LlamaGenerator:
         self, decoding: list[_SlotJob], prefilling: _SlotJob | None, has_tokens: bool, is_urgent: bool
     ) -> None:
         """`has_tokens` and `is_urgent` describe the previous step, which is reported with this one's prediction."""
-        step = Step(len(decoding), self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0))
+        chunk = self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0)
+        step = Step(len(decoding), chunk, any(is_seeded(state.job.request) for state in decoding))
         self.step_count += 1
         self.predicted_step_seconds = self._predictor.predict_upper_bound(step)
         self.step_end_time = time.monotonic() + self.predicted_step_seconds
@@ -241,12 +250,15 @@ class LlamaGenerator:
         is_whole_cache = reuses_cache and slot.token_ids == context
         slot.token_ids = context[: slot.count_cached_tokens(state.cache_scope, context)]
         slot.last_step_count = self.step_count
+        sample_tokens = partial(
+            self._sampler.sample_tokens, slot.index, request=job.request, offset=len(context) - job.prompt_token_count
+        )
         try:
             if is_whole_cache:
                 # The server would step back by one token, and abort if the model has recurrent layers.
-                await self._client.complete(slot.index, context[:-1] or context, 1, job.request, len(context) > 1)
+                await sample_tokens(context[:-1] or context, 1, reuses_cache=len(context) > 1)
                 reuses_cache = len(context) > 1
-            completion = await self._client.complete(slot.index, context, token_count, job.request, reuses_cache)
+            completion = await sample_tokens(context, token_count, reuses_cache=reuses_cache)
         except LlamaRequestError as error:
             slot.scope, slot.token_ids = None, []
             if job in self._jobs:

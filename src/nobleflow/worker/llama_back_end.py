@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from nobleflow.protocol.worker import ServedModel
-from nobleflow.worker.interface import WorkerError
+from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama import LlamaGenerator
 from nobleflow.worker.llama_client import (
     SHARED_CONTEXT_ADVICE,
@@ -14,9 +14,10 @@ from nobleflow.worker.llama_client import (
     LlamaUnavailableError,
     SharedContextError,
 )
-from nobleflow.worker.llama_model import identify_model
+from nobleflow.worker.llama_model import examine_model
+from nobleflow.worker.llama_sampling import ServerSampler
 from nobleflow.worker.llama_startup import create_llama_generator
-from nobleflow.worker.llama_weights import verify_loaded_weights
+from nobleflow.worker.llama_weights import WeightsVerifier
 from nobleflow.worker.status import ContextLimited, Event, SlotsLimited
 
 SERVER_CHECK_INTERVAL_SECONDS = 0.5
@@ -32,13 +33,13 @@ class LlamaBackEnd:
         self,
         client: LlamaClient,
         model: str,
+        verifier: WeightsVerifier,
         *,
         model_file: Path | None,
         slot_count: int | None,
         print_event: Callable[[Event], None],
-        state_directory: Path | None = None,
     ) -> None:
-        self._state_directory = state_directory
+        self._verifier = verifier
         self._client = client
         self._model = model
         self._model_file = model_file
@@ -48,21 +49,14 @@ class LlamaBackEnd:
 
     async def create_generator(self) -> LlamaGenerator:
         """A restarted server may have another model or other options, so it is examined anew."""
-        self._properties = await self._client.get_properties()
-        self._identity = await identify_model(self._client, self._properties, self._model_file)
-        if self._state_directory:
-            verify_loaded_weights(
-                self._state_directory,
-                self._client.url,
-                self._properties.media_marker,
-                (self._model_file or Path(self._properties.model_path)).absolute(),
-                self._identity.file_digest.hexdigest(),
-            )
+        loaded_model = self._loaded_model = await examine_model(self._client, self._model_file, self._verifier)
+        self._properties = loaded_model.properties
         self._generator = await create_llama_generator(
             self._client,
+            ServerSampler(self._client, loaded_model.default_options, loaded_model.adapters),
             self._properties,
             self._model,
-            self._identity.compute_fingerprint(self._properties.context_tokens),
+            loaded_model.identity.compute_fingerprint(self._properties.context_tokens),
             slot_count=self._slot_count,
             print_event=self._print_event,
         )
@@ -88,6 +82,8 @@ class LlamaBackEnd:
             # Without this, an idle worker would offer slots that it cannot serve.
             while await self._client.get_properties() == self._properties:
                 self._answered_check_count += 1
+                if file := self._loaded_model.file_watcher.find_changed_file(may_reload=self._client.has_seen_sleep):
+                    raise BackEndUnavailableError(f"model_file={file} has changed")
                 await asyncio.sleep(SERVER_CHECK_INTERVAL_SECONDS)
             raise LlamaUnavailableError("llama-server has restarted with other options")
 
@@ -108,8 +104,12 @@ class LlamaBackEnd:
         model = next((model for model in models if model.name == self._model), None)
         if model is None or model.fingerprint == self._generator.profile.model_fingerprint:
             return False
-        if differences := self._identity.list_differences(model, self._properties.context_tokens):
+        identity = self._loaded_model.identity
+        if self._verifier.is_trusted and not self._loaded_model.has_process and model.fingerprint_parts:
+            identity = identity.assume_options(model.fingerprint_parts)
+        if differences := identity.list_differences(model, self._properties.context_tokens):
             raise WorkerError(f"the routers refuse this fingerprint of model={model.name!r}: {'; '.join(differences)}")
         self._generator.limit_context(model.context_tokens, model.fingerprint)
-        self._print_event(ContextLimited(model.context_tokens, self._properties.context_tokens))
+        if model.context_tokens < self._properties.context_tokens:
+            self._print_event(ContextLimited(model.context_tokens, self._properties.context_tokens))
         return True

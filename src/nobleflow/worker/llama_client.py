@@ -1,7 +1,6 @@
 """The requests that a worker makes to llama.cpp's llama-server."""
 
 from typing import Any, TypeVar
-from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -10,11 +9,9 @@ from msgspec import Struct
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 
-_SAMPLING_FIELDS = ("temperature", "top_p", "top_k", "min_p", "frequency_penalty", "presence_penalty")
 _PIECE_LENGTH = 8192
 _MAX_TOKENS_PER_CUT = 32
 """The most tokens that a cut through a word or a special token adds."""
-_RANDOM_SEED = (1 << 32) - 1
 _EMPTY_CHAT_PARSER = '{"parsers": [{"type": "epsilon"}], "rules": {}, "root": 0}'
 """The server parses even a raw completion, and its default parser fails on one that starts inside a character."""
 _FULL_CONTEXT_MESSAGE = b'"message":"Context size has been exceeded'
@@ -34,6 +31,14 @@ class LlamaUnavailableError(LlamaServerError, BackEndUnavailableError):
     """The server does not listen, or is loading its model."""
 
 
+class LlamaStoppedError(LlamaUnavailableError):
+    """The server's address refuses connections."""
+
+
+class LlamaLoadingError(LlamaUnavailableError):
+    """The server has started, and is loading its model."""
+
+
 class SharedContextError(LlamaServerError, BackEndUnavailableError):
     """The slots' shared context has overflowed. The server is usable with one slot."""
 
@@ -50,6 +55,16 @@ class PromptTooLongError(Exception):
     def __init__(self, min_token_count: int) -> None:
         super().__init__(f"the prompt has {min_token_count=}")
         self.min_token_count = min_token_count
+
+
+class LoraAdapter(Struct):
+    id: int
+    path: str
+    scale: float
+
+
+class _Settings(Struct):
+    generation_settings: dict[str, Any]
 
 
 class _SlotSettings(Struct):
@@ -133,28 +148,47 @@ class _ChatCompletion(Struct):
 
 
 class LlamaClient:
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, api_key: str | None = None) -> None:
         self._url = url.rstrip("/")
+        self._headers = {"Content-Type": "application/json"} | (
+            {"Authorization": f"Bearer {api_key}"} if api_key else {}
+        )
         # An idle connection occupies one of the server's threads, and the server closes it without warning.
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(force_close=True))
         self.reply_count = 0
+        self.has_seen_sleep = False
+        """After a sleep, the server loads its model's files again."""
 
     @property
     def url(self) -> str:
         return self._url
-
-    @property
-    def port(self) -> int | None:
-        return urlsplit(self._url).port
 
     async def aclose(self) -> None:
         await self._session.close()
 
     async def get_properties(self) -> ServerProperties:
         """A sleep changes no property. Its replies do not count, because the server tokenizes nothing meanwhile."""
-        properties = await self._send_request("/props", None, ServerProperties)
+        document = await self._send_request("/props", None, dict[str, Any])
+        if document.get("role") == "router":
+            raise LlamaServerError(
+                "llama-server is in router mode, where it may unload or change the model: "
+                "start it with --model, and without --models-dir and --models-preset"
+            )
+        try:
+            properties = msgspec.convert(document, ServerProperties)
+        except msgspec.ValidationError as error:
+            raise LlamaServerError(f"no valid answer from llama-server at {self._url}/props: {error}") from error
         self.reply_count -= properties.is_sleeping
+        self.has_seen_sleep |= properties.is_sleeping
         return msgspec.structs.replace(properties, is_sleeping=False)
+
+    async def list_lora_adapters(self) -> list[LoraAdapter]:
+        return await self._send_request("/lora-adapters", None, list[LoraAdapter])
+
+    async def get_default_settings(self) -> dict[str, Any]:
+        """Return the settings of a call that sets none. /props omits some of them."""
+        body = {"prompt": "a", "n_predict": 1, "chat_parser": _EMPTY_CHAT_PARSER}
+        return (await self._send_request("/completion", body, _Settings)).generation_settings
 
     async def tokenize_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
         """A call cannot be cancelled, and its time can grow quadratically. So a long prompt is first counted in pieces.
@@ -208,26 +242,18 @@ class LlamaClient:
         return (await self._send_request("/detokenize", {"tokens": token_ids}, _Content)).content
 
     async def complete(
-        self, slot_index: int, context: list[int], token_count: int, request: GenerationRequest, reuses_cache: bool
+        self, slot_index: int, context: list[int], token_count: int, settings: dict[str, Any], reuses_cache: bool
     ) -> Completion:
         """Extend the slot's cache to `context` and sample `token_count` tokens."""
-        body: dict[str, Any] = {
+        body = settings | {
             "prompt": context,
             "n_predict": token_count,
             "id_slot": slot_index,
             "cache_prompt": reuses_cache,
             "return_tokens": True,
             "chat_parser": _EMPTY_CHAT_PARSER,
-            "ignore_eos": request.ignore_eos,
             "response_fields": Completion.__struct_fields__,
         }
-        body |= {name: value for name in _SAMPLING_FIELDS if (value := getattr(request, name)) is not None}
-        if request.repetition_penalty is not None:
-            body["repeat_penalty"] = request.repetition_penalty
-        # Each call restarts the random generator, so one seed would repeat the same draws.
-        body["seed"] = _RANDOM_SEED
-        if request.seed is not None:
-            body["seed"] = (request.seed * 1_000_003 + len(context)) % _RANDOM_SEED
         return await self._send_request("/completion", body, Completion)
 
     async def _send_request(self, path: str, body: object, reply_type: type[Reply]) -> Reply:
@@ -235,11 +261,18 @@ class LlamaClient:
         method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
         try:
             async with self._session.request(
-                method, url, data=data, headers={"Content-Type": "application/json"}, allow_redirects=False
+                method, url, data=data, headers=self._headers, allow_redirects=False
             ) as response:
                 reply = await response.read()
             if response.status == 500 and _FULL_CONTEXT_MESSAGE in reply:
                 raise SharedContextError(SHARED_CONTEXT_ADVICE)
+            if response.status == 401:
+                raise LlamaServerError(
+                    f"{url} answered with status 401: put the key of llama-server's --api-key "
+                    "in $NOBLEFLOW_LLAMA_API_KEY or --llama-api-key-file"
+                )
+            if response.status == 503 and b'"Loading model"' in reply:
+                raise LlamaLoadingError("llama-server is loading its model")
             if response.status in (502, 503, 504):
                 raise LlamaUnavailableError(f"{url} answered with status {response.status}")
             self.reply_count += 1
@@ -247,7 +280,9 @@ class LlamaClient:
                 raise LlamaRequestError(f"{url} answered with status {response.status}", response.status)
             return msgspec.json.decode(reply, type=reply_type)
         except (aiohttp.ClientConnectionError, aiohttp.ClientPayloadError, TimeoutError) as error:
-            raise LlamaUnavailableError(f"{url}: {str(error) or 'timed out'}") from error
+            is_refused = isinstance(getattr(error, "os_error", None), ConnectionRefusedError)
+            error_type = LlamaStoppedError if is_refused else LlamaUnavailableError
+            raise error_type(f"{url}: {str(error) or 'timed out'}") from error
         except (aiohttp.ClientError, msgspec.DecodeError) as error:
             raise LlamaServerError(f"no valid answer from llama-server at {url}: {error!s}") from error
 

@@ -6,9 +6,13 @@ All three come from the server's behaviour, because its options change them and 
 import asyncio
 import calendar
 import hashlib
+import os
 import re
-from dataclasses import dataclass
-from pathlib import Path
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from pathlib import Path, PureWindowsPath
+from typing import Any
 
 import msgspec
 
@@ -16,8 +20,18 @@ from nobleflow.protocol.generation import ChatMessage, FingerprintParts
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.protocol.worker import ServedModel
-from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, LlamaServerError, ServerProperties
-from nobleflow.worker.llama_process import is_newer_than_server
+from nobleflow.worker.gguf import list_shards, read_metadata
+from nobleflow.worker.llama_client import (
+    LlamaClient,
+    LlamaRequestError,
+    LlamaServerError,
+    LoraAdapter,
+    ServerProperties,
+)
+from nobleflow.worker.llama_options import LORA_OPTION, list_model_options
+from nobleflow.worker.llama_process import ServerProcess, find_server_process
+from nobleflow.worker.llama_sampling import get_default_options
+from nobleflow.worker.llama_weights import TRUST_ADVICE, FileWatcher, WeightsVerifier
 
 _QUESTION = ChatMessage("user", " Why do tides turn? 🌊 東京")
 _ANSWER = ChatMessage("assistant", "<think>\nGravity.\n</think>\n\nThe moon.")
@@ -45,6 +59,7 @@ _PART_DESCRIPTIONS = {
     "chat_template": "the chat template differs: its hash is",
     "sample_prompts": "the token ids of prompts differ, as with another template, --reasoning, "
     "--chat-template-kwargs or --override-kv: their hash is",
+    "model_options": "llama-server's options that change the model differ: they are",
 }
 
 
@@ -53,18 +68,28 @@ class ModelIdentity:
     file_digest: "hashlib._Hash"
     chat_template: str
     sample_prompts: list[list[int] | None]
+    model_options: tuple[str, ...]
 
     def compute_fingerprint(self, context_tokens: int) -> str:
         digest = self.file_digest.copy()
-        digest.update(msgspec.json.encode([self.chat_template, context_tokens, self.sample_prompts]))
+        digest.update(
+            msgspec.json.encode([self.chat_template, context_tokens, self.sample_prompts, *self.model_options])
+        )
         return digest.hexdigest()[:32]
+
+    def assume_options(self, parts: FingerprintParts) -> "ModelIdentity":
+        """Return the identity if the server has those options of `parts` that only its process would reveal."""
+        options = [option for option in self.model_options if option.startswith(LORA_OPTION)]
+        options += [option for option in parts.model_options if not option.startswith(LORA_OPTION)]
+        return replace(self, model_options=tuple(sorted(options)))
 
     def compute_parts(self, context_tokens: int) -> FingerprintParts:
         template_hash, prompts_hash = (
             hashlib.sha256(msgspec.json.encode(value)).hexdigest()[:16]
             for value in (self.chat_template, self.sample_prompts)
         )
-        return FingerprintParts(self.file_digest.hexdigest()[:16], template_hash, prompts_hash, context_tokens)
+        file_hash = self.file_digest.hexdigest()[:16]
+        return FingerprintParts(file_hash, template_hash, prompts_hash, context_tokens, self.model_options)
 
     def list_differences(self, model: ServedModel, context_tokens: int) -> list[str]:
         """Return why a server with slots of `context_tokens` cannot serve `model`. A larger context is no obstacle."""
@@ -72,10 +97,10 @@ class ModelIdentity:
         if self.compute_fingerprint(model.context_tokens) != model.fingerprint:
             parts = self.compute_parts(context_tokens)
             differences = [
-                f"{description} {getattr(parts, name)}, not {getattr(model.fingerprint_parts, name)}"
+                f"{description} {_format_part(parts, name)}, not {_format_part(model.fingerprint_parts, name)}"
                 for name, description in _PART_DESCRIPTIONS.items()
                 if model.fingerprint_parts and getattr(parts, name) != getattr(model.fingerprint_parts, name)
-            ] or ["the GGUF file, the chat template or an option that changes prompts differs"]
+            ] or ["the GGUF file, the chat template or an option that changes prompts or the model differs"]
         if context_tokens < model.context_tokens:
             differences.append(
                 f"a slot has {context_tokens=} and needs {model.context_tokens} (raise --ctx-size or lower --parallel)"
@@ -83,18 +108,75 @@ class ModelIdentity:
         return differences
 
 
-async def identify_model(client: LlamaClient, properties: ServerProperties, model_file: Path | None) -> ModelIdentity:
-    path = model_file or Path(properties.model_path)
+def _format_part(parts: FingerprintParts, name: str) -> str:
+    value = getattr(parts, name)
+    return value if isinstance(value, str) else str(list(value))
+
+
+@dataclass(frozen=True)
+class LoadedModel:
+    """What one run of the server has loaded."""
+
+    properties: ServerProperties
+    identity: ModelIdentity
+    default_options: dict[str, Any]
+    adapters: list[LoraAdapter]
+    file_watcher: FileWatcher
+    has_process: bool
+
+
+async def examine_model(client: LlamaClient, model_file: Path | None, verifier: WeightsVerifier) -> LoadedModel:
+    """Raise LlamaServerError if the server's weights may differ from what its files hold."""
+    seen_at = time.time()
     try:
-        with path.open("rb") as file:
-            digest = await asyncio.to_thread(hashlib.file_digest, file, "sha256")
-        is_replaced = is_newer_than_server(path, client.port, properties.model_path)
-    except OSError as error:
-        raise LlamaServerError(f"cannot read the server's model file; give --model-file: {error}") from error
-    if is_replaced:
-        raise LlamaServerError(f"model_file={path} has changed since llama-server loaded it; restart llama-server")
+        properties = await client.get_properties()
+    except LlamaServerError as error:
+        verifier.record_error(error)
+        raise
+    adapters = await client.list_lora_adapters()
+    process = await asyncio.to_thread(find_server_process, client.url, properties.model_path)
+    shards = list_shards(_locate_model_file(properties.model_path, model_file, process, verifier.is_trusted))
+    options = list_model_options(process, adapters)
+    files = shards + [option.file for option in options if option.file]
+    try:
+        file_watcher = FileWatcher(files)
+        digest = await asyncio.to_thread(_hash_files, shards)
+        hashes = {
+            file: (await asyncio.to_thread(_hash_files, [file])).hexdigest()[:16] for file in files[len(shards) :]
+        }
+        metadata = await asyncio.to_thread(read_metadata, shards[0])
+        all_digests = " ".join([digest.hexdigest(), *hashes.values()])
+        verifier.verify_files(files, all_digests, properties.media_marker, process, seen_at)
+    except (OSError, ValueError) as error:
+        raise LlamaServerError(f"cannot read a file of the server's model; see --model-file: {error}") from error
     prompts = [await _tokenize_sample(client, properties, messages) for messages in _SAMPLE_CONVERSATIONS]
-    return ModelIdentity(digest, properties.chat_template, prompts)
+    model_options = [
+        f"{option.name} {hashes[option.file] + ':' if option.file else ''}{option.value}" for option in options
+    ]
+    identity = ModelIdentity(digest, properties.chat_template, prompts, tuple(sorted(model_options)))
+    return LoadedModel(properties, identity, get_default_options(metadata), adapters, file_watcher, process is not None)
+
+
+def _locate_model_file(
+    model_path: str, model_file: Path | None, process: ServerProcess | None, is_trusted: bool
+) -> Path:
+    """`model_file` must not stand in for a file that is evidently another one."""
+    server_file = process.resolve_path(model_path) if process else Path(model_path)
+    if model_file is None or (process and os.access(server_file, os.R_OK)):
+        return server_file.absolute()
+    if model_file.name != PureWindowsPath(model_path).name and not is_trusted:
+        raise LlamaServerError(
+            f"model_file={model_file} has another name than llama-server's {model_path=!s}; {TRUST_ADVICE}"
+        )
+    return model_file.absolute()
+
+
+def _hash_files(files: Iterable[Path]) -> "hashlib._Hash":
+    digest = hashlib.sha256()
+    for path in files:
+        with path.open("rb") as file:
+            hashlib.file_digest(file, lambda: digest)
+    return digest
 
 
 async def _tokenize_sample(

@@ -1,39 +1,114 @@
-"""Finds llama-server among this machine's processes, because its API does not say when it loaded its model."""
+"""Finds llama-server among this machine's processes, because its API reports neither its start nor most options."""
 
 import contextlib
-from collections.abc import Iterable
+import itertools
+import re
+import socket
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from urllib.parse import urlsplit
 
 import psutil
 
 _START_TIME_ERROR_SECONDS = 1.1
 """Linux reports the time of its boot in whole seconds."""
+_MAPPING = re.compile(r"^\w+-\w+ \S+ \w+ \S+ (\d+) +(/.*)\nSize: +(\d+) kB\n(?:.*\n)*?Rss: +(\d+) kB", re.MULTILINE)
 
 
-def is_newer_than_server(model_file: Path, port: int | None, model_path: str) -> bool:
-    """Return whether `model_file` was replaced after the server started. False for a server on another machine."""
-    changed_at = max(model_file.stat().st_ctime, model_file.lstat().st_ctime)
-    start_times = []
+@dataclass(frozen=True)
+class FileMapping:
+    inode: int
+    path: str
+    is_resident: bool
+    """The server reads all pages when it loads a model, and truncating the file discards them."""
+
+
+@dataclass(frozen=True)
+class ServerProcess:
+    """The environment and the mappings are empty, and the directory None, if the system does not reveal them."""
+
+    pid: int
+    latest_start_time: float
+    arguments: list[str]
+    environment: dict[str, str]
+    working_directory: Path | None
+    mappings: list[FileMapping]
+
+    def list_values(self, *option_names: str) -> list[str]:
+        return _list_values(self.arguments, *option_names)
+
+    def resolve_path(self, path: str) -> Path:
+        return (self.working_directory or Path()) / path
+
+
+def find_server_process(url: str, model_path: str) -> ServerProcess | None:
+    """Return None for a server on another machine, in another container or behind a proxy."""
+    parts = urlsplit(url)
+    port = parts.port or {"https": 443}.get(parts.scheme, 80)
+    if not (addresses := _list_local_addresses(parts.hostname)):
+        return None
+    listener_pids = {
+        connection.pid
+        for connection in psutil.net_connections("tcp")
+        if connection.status == psutil.CONN_LISTEN
+        and connection.laddr
+        and connection.laddr.port == port
+        and connection.laddr.ip in {*addresses, "0.0.0.0", "::"}
+    }
+    processes = []
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error):
-            if "llama" in process.name() and _may_be_server(process, port, model_path):
-                start_times.append(process.create_time())
-    return changed_at > max(start_times, default=changed_at) + _START_TIME_ERROR_SECONDS
+            if process.pid in listener_pids:
+                is_server = "llama-server" in process.name() or model_path in process.cmdline()
+            else:
+                is_server = None in listener_pids and _is_other_users_server(process, port, model_path)
+            if is_server:
+                processes.append(_inspect_process(process))
+    if len(processes) > 1:
+        processes = [process for process in processes if process.list_values("--port")]
+    return processes[0] if len(processes) == 1 else None
 
 
-def _may_be_server(process: psutil.Process, port: int | None, model_path: str) -> bool:
-    try:
-        sockets = process.net_connections("tcp")
-    except psutil.AccessDenied:  # Another user's process, as under the shipped systemd unit.
-        arguments = process.cmdline()
-        # Without these options, its environment or a preset names the model.
-        is_candidate = model_path in arguments or (
-            "llama-server" in process.name() and not {"-m", "--model"} & {*arguments}
-        )
-        return is_candidate and _has_listener(psutil.net_connections("tcp"), port)
-    return _has_listener(sockets, port)
+def _list_local_addresses(host: str | None) -> list[str]:
+    addresses = []
+    with contextlib.suppress(OSError):
+        for family, _, _, _, address in socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM):
+            with contextlib.suppress(OSError), socket.socket(family) as probe:
+                probe.bind(address)
+                addresses.append(str(address[0]))
+    return addresses
 
 
-def _has_listener(sockets: Iterable[Any], port: int | None) -> bool:
-    return any(socket.status == psutil.CONN_LISTEN and socket.laddr.port == port for socket in sockets)
+def _is_other_users_server(process: psutil.Process, port: int, model_path: str) -> bool:
+    """Its sockets are hidden, as under the shipped systemd unit. Its environment may name the model and the port."""
+    if "llama-server" not in process.name():
+        return False
+    with contextlib.suppress(psutil.AccessDenied):
+        process.net_connections("tcp")
+        return False
+    return all(
+        _list_values(process.cmdline(), *option_names)[-1:] in ([], [value])
+        for option_names, value in ((["--port"], str(port)), (["-m", "--model"], model_path))
+    )
+
+
+def _list_values(arguments: list[str], *option_names: str) -> list[str]:
+    """The server also accepts underscores in an option's name."""
+    pairs = itertools.pairwise(arguments)
+    return [value for name, value in pairs if name.replace("_", "-") in option_names]
+
+
+def _inspect_process(process: psutil.Process) -> ServerProcess:
+    details = process.as_dict(["environ", "cwd"])
+    mappings = []
+    with contextlib.suppress(OSError):  # psutil's memory_maps has no inodes.
+        text = Path(f"/proc/{process.pid}/smaps").read_text(errors="replace")
+        mappings = [FileMapping(int(inode), path, size == rss) for inode, path, size, rss in _MAPPING.findall(text)]
+    return ServerProcess(
+        process.pid,
+        process.create_time() + _START_TIME_ERROR_SECONDS,
+        process.cmdline(),
+        details["environ"] or {},
+        Path(details["cwd"]) if details["cwd"] else None,
+        mappings,
+    )

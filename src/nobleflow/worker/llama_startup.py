@@ -9,6 +9,7 @@ from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.llama import LlamaGenerator
 from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError, ServerProperties
+from nobleflow.worker.llama_sampling import ServerSampler
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
 from nobleflow.worker.status import Event, SlotsLimited
 
@@ -21,6 +22,7 @@ _REQUEST = GenerationRequest(ignore_eos=True)
 
 async def create_llama_generator(
     client: LlamaClient,
+    sampler: ServerSampler,
     properties: ServerProperties,
     model: str,
     fingerprint: str,
@@ -34,17 +36,19 @@ async def create_llama_generator(
 
     token_count = min(CALIBRATION_TOKENS, properties.context_tokens // 2)
     context = Random(0).choices(range(100, 250), k=token_count)
-    await client.complete(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.
-    prefill_seconds = {count: await _time_prefill(client, context[:count]) for count in (token_count // 3, token_count)}
+    await sampler.sample_tokens(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.
+    prefill_seconds = {
+        count: await _time_prefill(sampler, context[:count]) for count in (token_count // 3, token_count)
+    }
     # Each later prompt extends the cache, because a model with recurrent layers cannot step back.
     context.append(context[0])
     start_time = time.perf_counter()
-    context += (await client.complete(0, context, STEP_TOKENS, _REQUEST, reuses_cache=True)).tokens
+    context += (await sampler.sample_tokens(0, context, STEP_TOKENS, _REQUEST, reuses_cache=True)).tokens
     decode_seconds = (time.perf_counter() - start_time) / STEP_TOKENS
     predictor = fit_predictor(decode_seconds, prefill_seconds)
 
     if slot_count != 1 and properties.total_slots > 1:
-        clears_idle_slots = await _detect_clearing_of_idle_slots(client, context)
+        clears_idle_slots = await _detect_clearing_of_idle_slots(sampler, context)
         if slot_count and clears_idle_slots:
             raise LlamaServerError(SHARED_CONTEXT_ADVICE)
         if not slot_count and (clears_idle_slots or properties.total_slots == DEFAULT_SERVER_SLOT_COUNT):
@@ -58,17 +62,17 @@ async def create_llama_generator(
         1 / decode_seconds,
         predictor.get_max_chunk_tokens(),
     )
-    return LlamaGenerator(client, profile, predictor, properties.context_tokens)
+    return LlamaGenerator(client, sampler, profile, predictor, properties.context_tokens)
 
 
-async def _time_prefill(client: LlamaClient, context: list[int]) -> float:
+async def _time_prefill(sampler: ServerSampler, context: list[int]) -> float:
     start_time = time.perf_counter()
-    await client.complete(0, context, 1, _REQUEST, reuses_cache=False)
+    await sampler.sample_tokens(0, context, 1, _REQUEST, reuses_cache=False)
     return time.perf_counter() - start_time
 
 
-async def _detect_clearing_of_idle_slots(client: LlamaClient, cached_context: list[int]) -> bool:
+async def _detect_clearing_of_idle_slots(sampler: ServerSampler, cached_context: list[int]) -> bool:
     """Only a server whose slots share one context does this, but not with --cache-ram 0."""
-    await client.complete(1, cached_context[:1], 1, _REQUEST, reuses_cache=False)
-    completion = await client.complete(0, cached_context, 1, _REQUEST, reuses_cache=True)
+    await sampler.sample_tokens(1, cached_context[:1], 1, _REQUEST, reuses_cache=False)
+    completion = await sampler.sample_tokens(0, cached_context, 1, _REQUEST, reuses_cache=True)
     return completion.timings.prompt_n > len(cached_context) // 2

@@ -24,15 +24,17 @@ class Step(NamedTuple):
     decoding_job_count: int
     chunk: range
     """The positions of the prefill chunk; empty if there is none."""
+    has_seeded_job: bool = False
+    """Such a job needs one call for each token. The others keep its pace, so that the server batches their calls."""
 
     @property
     def token_count(self) -> int:
         """The tokens of each decoding job."""
-        return 1 if self.chunk else STEP_TOKENS
+        return 1 if self.chunk or self.has_seeded_job else STEP_TOKENS
 
     @property
-    def kind(self) -> tuple[int, bool, bool]:
-        return self.decoding_job_count, bool(self.chunk), len(self.chunk) >= MIN_CHUNK_TOKENS
+    def kind(self) -> tuple[int, int, bool, bool]:
+        return self.decoding_job_count, self.token_count, bool(self.chunk), len(self.chunk) >= MIN_CHUNK_TOKENS
 
 
 @dataclass(slots=True)
@@ -41,7 +43,7 @@ class StepPredictor:
     """For one token of one job."""
     batch_seconds: float
     seconds_per_work: float
-    _ratios: dict[tuple[int, bool, bool], float] = field(default_factory=dict)
+    _ratios: dict[tuple[int, int, bool, bool], float] = field(default_factory=dict)
     """Recent peak of measured over nominal duration, by kind of step."""
 
     def get_max_chunk_tokens(self) -> int:

@@ -155,11 +155,16 @@ class StatusObserver(WorkerObserver):
         self.renewed_credential: str | None = None
         self._print_event = print_event
         self._is_outage_reported = False
+        self._connection: Connected
         self._earnings: LifetimeEarnings | None = None
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
+        self._connection = Connected(welcome.worker_id, welcome.router_id, url)
+        self.handle_recovered()
+
+    def handle_recovered(self) -> None:
         self._is_outage_reported = False
-        self._print_event(Connected(welcome.worker_id, welcome.router_id, url))
+        self._print_event(self._connection)
 
     def handle_disconnected(self, reason: str) -> None:
         if not self._is_outage_reported:

@@ -2,16 +2,25 @@
 
 import asyncio
 import json
+import uuid
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from nobleflow.protocol.reasoning import ReasoningSplitter
+from nobleflow.worker.llama_sampling import get_default_options
 
 END_OF_TEXT, END_OF_REASONING = 256, 257
 CONTROL_TOKENS = {END_OF_TEXT: b"<end>", END_OF_REASONING: b"</think>"}
 ANSWER_IDS = list("Tide 🌊🌊 in 東京, café.".encode())
 CONTEXT_TOKENS = 2000
+DEFAULT_SETTINGS = get_default_options({}) | {
+    "repeat_penalty": 1.0,
+    "mirostat": 0,
+    "grammar": "",
+    "stop": [],
+    "ignore_eos": False,
+}
 
 
 class FakeLlamaServer:
@@ -23,6 +32,7 @@ class FakeLlamaServer:
             "total_slots": 2,
             "model_path": str(model_file),
             "chat_template": "template",
+            "media_marker": uuid.uuid4().hex,
         }
         self.caches = {}
         self.clears_idle_slots = self.is_context_full = self.writes_special_tokens = self.is_loading = False
@@ -35,7 +45,7 @@ class FakeLlamaServer:
         self.crashing_text = self.hung_path = None
         self.blocked_paths = set()
         self.last_blocked_path = None
-        self.evaluated_token_count = 0
+        self.evaluated_token_count = self.loading_reply_count = 0
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self.handle_request)
         self.http_server = TestServer(application)
@@ -52,10 +62,13 @@ class FakeLlamaServer:
             self.tokenized_texts.append(body["content"])
             self.is_loading |= self.crashing_text is not None and self.crashing_text in body["content"]
         if self.is_loading:
+            self.loading_reply_count += 1
             return web.json_response({"error": {"message": "Loading model"}}, status=503)
         match request.path:
             case "/props":
                 return web.json_response(self.properties)
+            case "/lora-adapters":
+                return web.json_response([])
             case "/apply-template":
                 prompt = "".join(f"<{message['role']}>{message['content']}" for message in body["messages"])
                 return web.json_response({"prompt": self.header + prompt + "\0"})
@@ -82,6 +95,8 @@ class FakeLlamaServer:
                 return web.json_response(
                     {"completion_probabilities": [{"top_logprobs": candidates[: body["n_probs"]]}]}
                 )
+            case "/completion" if "id_slot" not in body:
+                return web.json_response({"generation_settings": DEFAULT_SETTINGS})
         self.before_completion(body)
         if self.is_context_full:
             return web.Response(text='{"error":{"code":500,"message":"Context size has been exceeded."}}', status=500)

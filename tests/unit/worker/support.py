@@ -157,6 +157,7 @@ class FakeWorker(WorkerObserver):
         agent_type=WorkerAgent,
         router_urls=ROUTER_URLS,
         seed=1,
+        observer=None,
         **agent_options,
     ):
         self.time = VirtualTime()
@@ -178,7 +179,7 @@ class FakeWorker(WorkerObserver):
             clock=self.time,
             timers=self.time,
             random=Random(seed),
-            observer=self,
+            observer=observer or self,
             **agent_options,
         )
         self.agent.start()

@@ -1,52 +1,30 @@
 """The llama-server back end, behind the agent."""
 
 import asyncio
-from random import Random
 
 import pytest
 from aiohttp import web
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.worker import Accepted, Assign, Extend, Preparing, Refused, Report, Stop
-from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.interface import BackEndUnavailableError
-from nobleflow.worker.llama_back_end import LlamaBackEnd
 from nobleflow.worker.llama_client import LlamaServerError
 from nobleflow.worker.llama_timing import MIN_CHUNK_TOKENS
 from nobleflow.worker.status import SlotsLimited
 from tests.support import wait_until
 from tests.unit.worker.fake_llama_server import ANSWER_IDS, CONTEXT_TOKENS
-from tests.unit.worker.support import FakeConnection, VirtualTime
+from tests.unit.worker.llama_support import connect_worker, create_back_end, wait_for_answer
 
 PROMPT_IDS = list(b"<user>Hi\0")
 REQUEST = GenerationRequest(messages=[ChatMessage("user", "Hi")])
 ENDLESS_REQUEST = GenerationRequest(messages=REQUEST.messages, ignore_eos=True)
 
 
-async def create_generator(client, *, slot_count=None, print_event=print):
-    return await LlamaBackEnd(
-        client, "model", model_file=None, slot_count=slot_count, print_event=print_event
-    ).create_generator()
-
-
 @pytest.fixture
-async def router(server, client):
+async def router(server, client, tmp_path):
     """The router's end of the connection of a worker on the fake server."""
-    back_end = LlamaBackEnd(client, "model", model_file=None, slot_count=None, print_event=print)
-    generator = await back_end.create_generator()
+    connection = await connect_worker(create_back_end(client, tmp_path))
     server.completions, server.evaluated_token_count = [], 0
-    time = VirtualTime()
-    connections = []
-
-    class Dialer:
-        def dial(self, url, listener):
-            connections.append(FakeConnection(url, listener, time))
-            return connections[-1]
-
-    WorkerAgent(generator, router_urls=["ws://a"], dialer=Dialer(), clock=time, timers=time, random=Random(1)).start()
-    connection = connections[0].welcome(reads_preparing=True)
-    connection.back_end = back_end
-    connection.generator_task = asyncio.create_task(back_end.run_generator())
     yield connection
     connection.generator_task.cancel()
 
@@ -61,11 +39,6 @@ async def generate_answer(router, receipt, *, request=REQUEST, prefix=(), max_to
 async def wait_for_acceptance(router, receipt, prompt_token_count):
     frame = await wait_until(lambda: next((f for f in router.list_frames(Accepted) if f.receipt == receipt), None))
     assert frame.prompt_token_count == prompt_token_count
-
-
-async def wait_for_answer(router, receipt):
-    await wait_until(lambda: any(run.finish_reason for run in router.list_runs(receipt)))
-    return router.list_token_ids(receipt), router.list_runs(receipt)[-1].finish_reason
 
 
 async def test_answer_continues_from_every_token_also_inside_a_character(router):
@@ -232,20 +205,22 @@ async def test_prefill_chunks_are_short_only_while_another_job_decodes(router, s
     [(4, True, None, 1), (4, False, None, 1), (2, True, None, 1), (4, False, 4, 4), (3, False, None, 3)],
 )
 async def test_slots_that_may_share_a_context_count_as_one(
-    server, client, total_slots, clears_idle_slots, slot_count, expected_count
+    server, client, tmp_path, total_slots, clears_idle_slots, slot_count, expected_count
 ):
     server.properties["total_slots"], server.clears_idle_slots = total_slots, clears_idle_slots
     events = []
-    generator = await create_generator(client, slot_count=slot_count, print_event=events.append)
+    generator = await create_back_end(
+        client, tmp_path, slot_count=slot_count, print_event=events.append
+    ).create_generator()
     assert generator.profile.slot_count == expected_count
     assert events == [SlotsLimited(total_slots)] * (expected_count == 1)
 
 
 @pytest.mark.parametrize(("slot_count", "message"), [(2, "share one context"), (3, "total_slots=2")])
-async def test_impossible_slot_count_is_refused_at_start(server, client, slot_count, message):
+async def test_impossible_slot_count_is_refused_at_start(server, client, tmp_path, slot_count, message):
     server.clears_idle_slots = True
     with pytest.raises(LlamaServerError, match=message):
-        await create_generator(client, slot_count=slot_count)
+        await create_back_end(client, tmp_path, slot_count=slot_count).create_generator()
 
 
 async def test_shared_context_that_overflows_ends_the_generator(router, server):

@@ -23,6 +23,7 @@ from nobleflow.worker.agent import UNASSIGNED_JOB_TIMEOUT_SECONDS
 from nobleflow.worker.link import ATTEMPT_INTERVAL_SECONDS, MAX_BACKOFF_SECONDS, MIN_ATTEMPT_TIMEOUT_SECONDS
 from nobleflow.worker.refusals import REFUSAL_TIMEOUT_SECONDS
 from nobleflow.worker.routers import RouterDirectory
+from nobleflow.worker.status import Connected, Disconnected, StatusObserver
 from tests.unit.worker.support import ROUTER_URLS, FakeWorker
 
 
@@ -78,6 +79,16 @@ def test_silent_router_is_kept_if_it_answers_before_another_hello_was_sent(worke
     router.is_silent = False
     worker.time.advance(10)
     assert [connection for connection in worker.connections if not connection.is_closed] == [router]
+
+
+def test_volunteer_is_told_when_a_silent_connection_works_again():
+    events = []
+    worker = FakeWorker(observer=StatusObserver(events.append))
+    router = worker.connect()
+    for router.is_silent in (True, False, True, False):
+        worker.time.advance(ROUTER_TIMEOUT_SECONDS + 0.6)
+    assert list(map(type, events)) == [Connected, Disconnected, Connected, Disconnected, Connected]
+    assert events[-1] == events[0]
 
 
 def test_worker_leaves_a_working_connection_once_hello_was_sent_elsewhere(worker):
