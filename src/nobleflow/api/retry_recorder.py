@@ -1,37 +1,45 @@
-"""Records keyless SDK retries in the ledger, which refunds the answers that their calls may have lost."""
+"""Records every keyless SDK retry in the ledger, so that one that is refused causes its refund too.
 
-import asyncio
+No request waits for this: a retry that gets as far as a reservation is recorded by that operation as well.
+"""
 
-from nobleflow.ledger.client import LedgerClient, LedgerError, LedgerUnavailableError
-from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, RequestError
-from nobleflow.protocol.ledger import RecordRetry
+import logging
+from collections import deque
 
-MAX_PENDING_RETRIES = 4096
-"""Bounds the memory of a process during an outage of the ledger."""
+from nobleflow.protocol.ledger import CountResult, LedgerPort, RecordRetry
+
+MAX_QUEUED_RETRIES = 16384
+"""Bounds the memory of a process while the ledger is unavailable or overloaded."""
+_MAX_OPERATIONS_IN_FLIGHT = 32
+_SLOW_LEDGER_SECONDS = 0.3
+"""Above this latency only one operation is in flight, because refused retries must not displace reservations."""
+
+logger = logging.getLogger(__name__)
 
 
 class RetryRecorder:
-    def __init__(self, ledger: LedgerClient) -> None:
+    def __init__(self, ledger: LedgerPort) -> None:
         self._ledger = ledger
-        self._tasks: set[asyncio.Task[bool]] = set()
+        self._queue: deque[RecordRetry] = deque()
+        self._in_flight_count = 0
+        self._dropped_count = 0
 
-    async def record_retry(self, operation: RecordRetry, timeout_seconds: float) -> None:
-        """Return once the refund is committed, so that it precedes the retry's reservation, or raise RequestError.
+    def add_retry(self, operation: RecordRetry) -> None:
+        if len(self._queue) < MAX_QUEUED_RETRIES:
+            self._queue.append(operation)
+            self._send_operations()
+        else:
+            self._dropped_count += 1
 
-        This may be the call's last attempt, so `operation` is still sent after the timeout or a cancellation.
-        """
-        if len(self._tasks) >= MAX_PENDING_RETRIES:
-            raise RequestError("overloaded", LEDGER_OVERLOAD_MESSAGE)
-        task = asyncio.create_task(self._execute_operation(operation))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.remove)
-        await asyncio.wait([task], timeout=timeout_seconds)
-        if not (task.done() and task.result()):
-            raise RequestError("unavailable", "the ledger does not answer")
+    def _send_operations(self) -> None:
+        limit = 1 if self._ledger.get_latency_seconds() > _SLOW_LEDGER_SECONDS else _MAX_OPERATIONS_IN_FLIGHT
+        while self._queue and self._in_flight_count < limit:
+            self._in_flight_count += 1
+            self._ledger.record_retry(self._queue.popleft(), self._receive_result)
 
-    async def _execute_operation(self, operation: RecordRetry) -> bool:
-        try:
-            await self._ledger.execute(operation, timeout_seconds=None)
-        except (LedgerError, LedgerUnavailableError):
-            return False
-        return True
+    def _receive_result(self, _: CountResult) -> None:
+        self._in_flight_count -= 1
+        self._send_operations()
+        if self._dropped_count and len(self._queue) < MAX_QUEUED_RETRIES // 2:
+            logger.warning("retries not recorded", extra={"dropped_count": self._dropped_count})
+            self._dropped_count = 0

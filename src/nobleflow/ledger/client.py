@@ -37,6 +37,7 @@ from nobleflow.protocol.ledger import (
     ReceiptInfo,
     RecordDeletion,
     RecordGeneration,
+    RecordRetry,
     ReleaseSegment,
     ReservationOperation,
     ReserveResult,
@@ -152,6 +153,9 @@ class LedgerClient:
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))
+
+    def record_retry(self, operation: RecordRetry, callback: Callable[[CountResult], None]) -> None:
+        self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))

@@ -5,7 +5,7 @@ from typing import Any
 
 from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord, StateKeys, get_partition_time
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
-from nobleflow.protocol.ledger import CALL_DIGEST_BYTES, RecordRetry, Reserve, Settle
+from nobleflow.protocol.ledger import CALL_DIGEST_BYTES, KeylessAttempt, RecordRetry, Reserve, Settle
 
 MAX_ATTEMPT_DISTANCE_SECONDS = 900 + 120
 """From a retry to the receipt time of an attempt that it may refund. The SDKs' default timeout is 600 s, and a
@@ -18,9 +18,15 @@ BUDGET_SUBJECT_PREFIX = "refund_budget:"
 _TIME_BYTES = 4
 
 
-def record_attempt(record: ReceiptRecord, operation: Reserve) -> None:
+def record_attempt(record: ReceiptRecord, attempt: KeylessAttempt) -> None:
     """A keyless attempt has no idempotency key, so those two columns hold its group and its index."""
-    record.key_digest, record.request_hash = _get_reservation_group(operation)[1], bytes([operation.attempt_index])
+    record.key_digest = _build_group_digest(get_segment_time(record.receipt), attempt)
+    record.request_hash = bytes([attempt.index])
+
+
+def get_reservation_retry(operation: Reserve) -> RecordRetry | None:
+    attempt = operation.keyless_attempt
+    return RecordRetry(operation.wallet_id, attempt) if attempt and attempt.index else None
 
 
 def format_budget_subject(wallet_id: str) -> str:
@@ -57,8 +63,8 @@ def get_call_group(record: ReceiptRecord) -> CallGroup | None:
 
 def list_retry_groups(operation: RecordRetry) -> list[CallGroup]:
     """An attempt with a lower index may also arrive after the retry."""
-    times = (operation.received_at + sign * MAX_ATTEMPT_DISTANCE_SECONDS for sign in (-1, 1))
-    digests = {_build_group_digest(unix_time % 2**32, operation.call_digest) for unix_time in times}
+    times = (operation.attempt.received_at + sign * MAX_ATTEMPT_DISTANCE_SECONDS for sign in (-1, 1))
+    digests = {_build_group_digest(unix_time % 2**32, operation.attempt) for unix_time in times}
     return [(operation.wallet_id, digest) for digest in sorted(digests)]
 
 
@@ -66,7 +72,7 @@ def collect_retry_keys(keys: StateKeys, operation: RecordRetry) -> None:
     keys.wallet_ids.add(operation.wallet_id)
     for group in list_retry_groups(operation):
         keys.retried_groups.add(group)
-        keys.fence_subjects.add(format_retry_subject(group, operation))
+        keys.fence_subjects.add(format_retry_subject(group, operation.attempt))
 
 
 def collect_settlement_keys(keys: StateKeys, operation: Settle, reservation: Reserve | None) -> None:
@@ -76,8 +82,8 @@ def collect_settlement_keys(keys: StateKeys, operation: Settle, reservation: Res
         keys.refunded_receipts.add(receipt)
     if reservation:
         keys.fence_subjects.add(format_budget_subject(reservation.wallet_id))
-        if reservation.call_digest:
-            keys.retried_groups.add(_get_reservation_group(reservation))
+        if attempt := reservation.keyless_attempt:
+            keys.retried_groups.add((reservation.wallet_id, _build_group_digest(get_segment_time(receipt), attempt)))
 
 
 def list_dependent_keys(keys: StateKeys, state: LedgerState) -> Iterator[StateKeys]:
@@ -126,17 +132,12 @@ def load_refunds(state: LedgerState, rows: Iterable[Sequence[Any]]) -> None:
         state.receipt_refunds.setdefault(decode_receipt(transfer_id.partition(":")[0]), {})[transfer_id] = amount
 
 
-def _get_reservation_group(operation: Reserve) -> CallGroup:
-    segment_time = get_segment_time(decode_receipt(operation.receipt))
-    return operation.wallet_id, _build_group_digest(segment_time, operation.call_digest or b"")
+def _build_group_digest(unix_time: int, attempt: KeylessAttempt) -> bytes:
+    return get_partition_time(unix_time).to_bytes(_TIME_BYTES) + attempt.call_digest
 
 
-def _build_group_digest(unix_time: int, call_digest: bytes) -> bytes:
-    return get_partition_time(unix_time).to_bytes(_TIME_BYTES) + call_digest
-
-
-def format_retry_subject(group: CallGroup, operation: RecordRetry) -> str:
-    return f"{get_retry_range(group)[0]}{operation.received_at:010}:{operation.retry_id}"
+def format_retry_subject(group: CallGroup, attempt: KeylessAttempt) -> str:
+    return f"{get_retry_range(group)[0]}{attempt.received_at:010}:{attempt.attempt_id}"
 
 
 def get_attempt_index(record: ReceiptRecord) -> int:

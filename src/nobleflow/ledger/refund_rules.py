@@ -55,14 +55,14 @@ def record_retry(state: LedgerState, operation: RecordRetry) -> CountResult:
     if operation.wallet_id not in state.wallets:
         return CountResult(0)
     for group in list_retry_groups(operation):
-        retries, subject = state.call_retries.setdefault(group, {}), format_retry_subject(group, operation)
+        retries, subject = state.call_retries.setdefault(group, {}), format_retry_subject(group, operation.attempt)
         if subject not in retries and subject not in state.fences:
             attempts, retry_indexes = _select_group_rows(state, group)
             previous_total = compute_retry_refund(_list_charges(state, attempts), retry_indexes)
-            retries[subject] = state.fences[subject] = state.changes.fences[subject] = operation.attempt_index
-            retry_indexes.append(operation.attempt_index)
+            retries[subject] = state.fences[subject] = state.changes.fences[subject] = operation.attempt.index
+            retry_indexes.append(operation.attempt.index)
             # The latest attempt with a lower index is most likely the one whose response was lost.
-            attempts.sort(key=lambda record: get_attempt_index(record) >= operation.attempt_index)
+            attempts.sort(key=lambda record: get_attempt_index(record) >= operation.attempt.index)
             _credit_increase(state, attempts, retry_indexes, previous_total)
     return CountResult(1)
 

@@ -13,7 +13,7 @@ from math import inf
 from typing import NamedTuple
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.ledger import GetWallets, LedgerPort, ReserveStatus, WalletInfo, WalletList
+from nobleflow.protocol.ledger import GetWallets, LedgerPort, RecordRetry, ReserveStatus, WalletInfo, WalletList
 from nobleflow.protocol.streams import NewStream
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
@@ -60,7 +60,12 @@ class WalletPrecheck:
         """Call back with the refusal that a reservation would get, or None."""
         deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS if may_wait else -inf
         self.request_count += 1
-        self._queue_checks(request.wallet_id, [_Check(request, callback, deadline)])
+        checks, attempt = [_Check(request, callback, deadline)], request.keyless_attempt
+        if attempt and attempt.index:  # The wallet may need the refund of this retry.
+            operation = RecordRetry(request.wallet_id, attempt)
+            self._ledger.record_retry(operation, lambda _: self._queue_checks(request.wallet_id, checks))
+        else:
+            self._queue_checks(request.wallet_id, checks)
 
     def check_timeouts(self, now: float) -> None:
         self.refused_wallet_ids.remove_expired(now)
@@ -114,6 +119,6 @@ def _predict_refusal(request: NewStream, wallet: WalletInfo | None) -> ReserveSt
         return "concurrency_limit"
     if wallet.available < _get_required_credits(request):
         # An SDK does not retry a 402, and the call's own earlier attempt may hold the credits.
-        is_temporary = request.attempt_index and wallet.balance >= _get_required_credits(request)
+        is_temporary = request.is_keyless_retry and wallet.balance >= _get_required_credits(request)
         return "concurrency_limit" if is_temporary else "insufficient_balance"
     return None
