@@ -165,7 +165,6 @@ async def test_revocation_after_the_end_leaves_the_pay_of_a_delayed_settlement(
     proxy.hold_frames("settle")
     stream = probe.create_stream(MAX_TOKENS)
     await wait_until(lambda: proxy.has_held_frame)
-    await asyncio.sleep(2)  # The time of the end is late by up to the ledger's latency.
 
     await probe.cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
     proxy.pass_new_frames()

@@ -170,6 +170,9 @@ async def test_routers_that_all_restart_during_a_ledger_outage_keep_their_revoca
     for router in cluster.routers:
         assert (await probe.send_request("GET", path, token=revoked_key, router=router)).status == 401
         assert not await worker._attempt_connection(router)
+        assert (await probe.send_request("GET", "/v1/models", router=router)).status == 200
+    await cluster.restart(cluster.ledger_nodes[0])
+    await cluster.wait_until_ready()
     await probe.verify_replay(stream, cluster.routers)
 
 

@@ -1,6 +1,5 @@
 """No wrong Unix clock of a router or the ledger affects money or blocks service, also after its correction."""
 
-import asyncio
 import time
 
 import pytest
@@ -75,8 +74,14 @@ async def test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back(p
     assert await probe.get_earnings(worker.worker_id) == [0]
 
 
-async def settle_after_revocation(start_probe, proxy, *, restarts_routers):  # noqa: F811
-    """End a stream, restart the ledger with an earlier date, revoke the worker, settle, and return the pay."""
+@pytest.mark.parametrize("restarts_routers", [False, True])
+@pytest.mark.parametrize("ledger_restart_count", [1, 2], ids=["routers reach its service", "they never do"])
+async def test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date(
+    start_probe,
+    proxy,  # noqa: F811
+    restarts_routers,
+    ledger_restart_count,
+):
     probe = await start_proxied_probe(start_probe, proxy)
     cluster, [ledger] = probe.cluster, probe.cluster.ledger_nodes
     worker = await probe.add_scripted_worker()
@@ -84,20 +89,17 @@ async def settle_after_revocation(start_probe, proxy, *, restarts_routers):  # n
     stream = probe.create_stream(MAX_TOKENS)
     await wait_until(lambda: proxy.has_held_frame)
     proxy.ledger_port = None
-    await asyncio.sleep(2)  # The time of the end is uncertain by the ledger's latency.
     ledger.command = [*FAKETIME, f"FAKETIME=-{HOUR_SECONDS}", *ledger.command]
     restarted_routers = cluster.routers if restarts_routers else []
     await cluster.kill(restarted_routers)
     await cluster.restart(ledger)
 
     await cluster.ledger_client.execute(RevokeWorker(worker.worker_id), timeout_seconds=60)
+    if ledger_restart_count == 2:
+        await cluster.restart(ledger)
     proxy.pass_new_frames()
     proxy.ledger_port = ledger.port
     for router in restarted_routers:
         await cluster.restart(router)
     await cluster.wait_until_ready()
-    return (await probe.wait_for_settlement(stream.receipt))["paid_amount"]
-
-
-async def test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date(start_probe, proxy):  # noqa: F811
-    assert await settle_after_revocation(start_probe, proxy, restarts_routers=False) == MAX_TOKENS
+    assert (await probe.wait_for_settlement(stream.receipt))["paid_amount"] == MAX_TOKENS

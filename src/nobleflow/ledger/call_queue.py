@@ -33,13 +33,11 @@ _MIN_SHRINKABLE_WINDOW = 4
 
 
 class Call:
-    __slots__ = ("callback", "encode_payload", "is_cancelled", "lane", "payload")
+    __slots__ = ("callback", "is_cancelled", "lane", "payload")
 
     def __init__(self, lane: "Lane", payload: bytes, callback: Callable[[Any], None]) -> None:
         self.lane = lane
         self.payload = Raw(payload)
-        self.encode_payload: Callable[[], bytes] | None = None
-        """Set if the payload depends on the services that have responded."""
         self.callback = callback
         self.is_cancelled = False
         lane.unsent_calls[self] = None

@@ -10,12 +10,10 @@ import msgspec
 from msgspec.structs import replace
 
 from nobleflow.ledger.call_queue import Call, CallQueue, Lane
-from nobleflow.ledger.clocks import ServiceClocks
 from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_UNIX_SECONDS,
-    ClockInterval,
     CommitCounts,
     CountResult,
     CreateWallets,
@@ -116,7 +114,6 @@ class LedgerClient:
         self._waiting_since: float | None = time.monotonic()
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
-        self.clocks = ServiceClocks()
         self.commit_counts: dict[bytes, int] = {}
         """By writer id, oldest first: the commit markers that the ledger has reported since its last rollback."""
         self.rollback_count = 0
@@ -189,9 +186,6 @@ class LedgerClient:
         unix_time = time.time() if self._time_offset_seconds is None else time.monotonic() + self._time_offset_seconds
         return min(unix_time, MAX_UNIX_SECONDS)
 
-    def get_clock_interval(self) -> ClockInterval:
-        return self.clocks.get_interval(time.monotonic())
-
     def get_outage_seconds(self) -> float:
         waiting_seconds = 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
         return waiting_seconds if self._active_endpoint is None or waiting_seconds > SILENCE_TIMEOUT_SECONDS else 0.0
@@ -248,9 +242,6 @@ class LedgerClient:
         if is_preferred or outage_seconds > SILENCE_TIMEOUT_SECONDS + 2 * probe_seconds:
             logger.info("ledger service selected", extra={"address": endpoint.address})
             self._queue.requeue_calls()
-            for call in self._queue.settlements.unsent_calls:
-                if call.encode_payload:
-                    call.payload = msgspec.Raw(call.encode_payload())
             self._active_endpoint, self._active_probe_seconds = endpoint, probe_seconds
             self._waiting_since = None
             self._flush_calls(needs_heartbeat=True)
@@ -299,7 +290,6 @@ class LedgerClient:
                 del self.commit_counts[next(iter(self.commit_counts))]
         if response.receipt_time and sent_at is not None:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
-            self.clocks.record_reading(response.clock_reading, sent_at, time.monotonic())
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
         if self._on_revocations and response.revocation_sequence > self._revocation_sequence:
             self._list_revocations(self._on_revocations)
@@ -338,21 +328,7 @@ class LedgerClient:
             else:
                 callback(result)
 
-        call = self._submit(self._queue.settlements, operation, receive_result)
-        if type(operation) is Settle and operation.end_intervals and call.payload:
-            self._add_end_intervals(call, operation)
-
-    def _add_end_intervals(self, call: Call, operation: Settle) -> None:
-        """Express the end on the clock of each service that may record a revocation before the settlement."""
-        interval = operation.end_intervals[0]
-        if (local_interval := self.clocks.convert_to_local(interval)) is None:
-            return
-
-        def encode_payload() -> bytes:
-            intervals = self.clocks.list_intervals(interval, local_interval)
-            return _encode_message(replace(operation, end_intervals=intervals))
-
-        call.payload, call.encode_payload = msgspec.Raw(encode_payload()), encode_payload
+        self._submit(self._queue.settlements, operation, receive_result)
 
     def _repeat_scan(self, scan: Call) -> None:
         scan.requeue()
@@ -454,7 +430,6 @@ class _Endpoint:
         is_probe = response.request_id == _PROBE_REQUEST_ID
         probe_seconds = 0.0
         if is_probe and self._probe_time is not None:
-            self._client.clocks.record_reading(response.clock_reading, self._probe_time, time.monotonic())
             probe_seconds, self._probe_time = time.monotonic() - self._probe_time, None
         self.status = "not active" if response.results is None else "no answer"
         if response.results is None:

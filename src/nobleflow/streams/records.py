@@ -4,7 +4,6 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.dataplane.batches import RunBatch
-from nobleflow.protocol.ledger import ClockInterval
 from nobleflow.protocol.streams import DoneReason, InterruptionReason, NewStream
 
 
@@ -102,13 +101,12 @@ class End(StreamRecord, tag=6):
     prompt_token_count: int = 0
     """As counted by the workers that refused the prompt; otherwise 0, and that of the last ASSIGN applies."""
     is_withdrawn: bool = False
-    ended_at: float | None = None
-    """On the ledger's clock, and never too early. None in a stream of release 0.3.0 or earlier."""
+    format_4_ended_at: float | None = None
+    """Ignored, like `format_4_end_interval`."""
     is_requested: bool = False
     revoked_epoch: int = 0
     """An epoch whose credential the leader knew to be revoked. If it is the last one, nobody is paid."""
-    end_interval: ClockInterval | None = None
-    """`ended_at` on a monotonic clock."""
+    format_4_end_interval: tuple[bytes, float, float] | None = None
     is_undelivered: bool = False
     """The caller never got the receipt, so the settlement refunds the charge. Since journal format 5."""
 
@@ -116,7 +114,8 @@ class End(StreamRecord, tag=6):
 class Settled(StreamRecord, tag=7):
     is_refused: bool = False
     """The ledger answered with a conflict, so this stream's charge and payment were not applied."""
-    is_payment_withheld: bool = False
+    format_4_is_payment_withheld: bool = False
+    """The ledger paid nobody, for a revocation that END does not show."""
 
 
 Record = (

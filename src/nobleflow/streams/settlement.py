@@ -1,14 +1,12 @@
 """What a stream's committed state means in credits: its settlement, and the answer to a worker's claim."""
 
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.ledger import ClockInterval, Settle
+from nobleflow.protocol.ledger import Settle
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
 
-def build_settlement(
-    summary: StreamSummary, ended_at: float | None, end_interval: ClockInterval | None, *, is_undelivered: bool
-) -> Settle:
+def build_settlement(summary: StreamSummary, *, is_undelivered: bool) -> Settle:
     assert summary.end is not None, f"receipt={summary.info.receipt} is settled before its end"
     payee_id, amount = summary.get_payment()
     last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
@@ -20,9 +18,6 @@ def build_settlement(
         summary.info.wallet_id,
         end_reason=summary.end.reason,
         replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
-        credential_id=summary.assignments[-1].credential_id if payee_id else None,
-        ended_at=ended_at,
-        end_intervals=(end_interval,) if end_interval and payee_id else (),
         is_undelivered=is_undelivered,
     )
 

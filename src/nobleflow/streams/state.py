@@ -8,7 +8,6 @@ import numpy as np
 from msgspec import Struct
 
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
-from nobleflow.protocol.ledger import ClockInterval
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.old_requests import convert_old_request
 from nobleflow.streams.records import (
@@ -78,8 +77,6 @@ class StreamState:
         "accepted_at",
         "assignments",
         "end",
-        "end_interval",
-        "ended_at",
         "epoch",
         "epoch_known_at",
         "history",
@@ -118,8 +115,6 @@ class StreamState:
         self.prompt_token_count = 0
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
-        self.ended_at: float | None = None
-        self.end_interval: ClockInterval | None = None
         self.is_payee_revoked = False
         self.listener: StreamListener | None = None
 
@@ -153,7 +148,7 @@ class StreamState:
         summary.is_payment_withheld = self.is_payee_revoked
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
-            summary.is_payment_withheld |= settlement.is_payment_withheld
+            summary.is_payment_withheld |= settlement.format_4_is_payment_withheld
         # Nobody has the receipt of a withdrawn stream, so nobody could delete its prompt.
         if includes_prompt and self.opening.request.keeps_prompt and not (self.end and self.end.is_withdrawn):
             summary.generation_request = self.opening.request.generation_request
@@ -197,7 +192,7 @@ class StreamState:
             if record.reason not in ("stop", "length") and self.awaits_acknowledgement:
                 self._discard_tokens()
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
-            log.epoch, self.ended_at, self.end_interval = ENDED_EPOCH, record.ended_at, record.end_interval
+            log.epoch = ENDED_EPOCH
             self.is_undelivered = record.is_undelivered
             self.is_payee_revoked = record.revoked_epoch == self.epoch > 0
             self.end = StreamEnd(

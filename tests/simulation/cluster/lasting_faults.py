@@ -169,19 +169,31 @@ def _check_stream(cluster, faults, client):
     processes = [process for router in routers for process in router.processes]
     segment_id = parse_receipt(client.receipt).segment_id
     has_quorum = _has_quorum(faults, processes, segment_id)
+    # A new reader needs a confirmed leader, so only one that is already attached can show that a leader is stalled.
+    if client.response.is_event_stream and client.token_times[-1] < cluster.events.now - 1:
+        _wait_for_progress(
+            cluster, client, cluster.events.now + PROGRESS_TIMEOUT_SECONDS, client.response, has_quorum=has_quorum
+        )
+        if client.is_finished:
+            return
+        has_quorum = _has_quorum(faults, processes, segment_id)
     client.disconnect()
     client.connect(cluster.random.choice(routers))
     response, deadline = client.response, cluster.events.now + PROGRESS_TIMEOUT_SECONDS
     cluster.advance_time(1)
-    token_count = len(client.token_ids)
-    while response.is_open and len(client.token_ids) == token_count:
-        assert cluster.events.now < deadline, f"{client.receipt} gets only keepalives; {has_quorum=}"
-        cluster.advance_time(0.25)
+    _wait_for_progress(cluster, client, deadline, response, has_quorum=has_quorum)
     if response.error:
         assert response.error.code == "unavailable" and not has_quorum, f"{client.receipt}: {response.error}"
         states = {process.info.process_id: list_copy_states(process.core.journal, ()) for process in processes}
         is_held = any(segment_id in copies for copies in states.values())
         assert not is_held or segment_id in find_segment_faults(states).unavailable_ids, f"{client.receipt}: {states}"
+
+
+def _wait_for_progress(cluster, client, deadline, response, *, has_quorum):
+    token_count = len(client.token_ids)
+    while response.is_open and len(client.token_ids) == token_count:
+        assert cluster.events.now < deadline, f"{client.receipt} gets only keepalives; {has_quorum=}"
+        cluster.advance_time(0.25)
 
 
 def _has_quorum(faults, processes, segment_id):
