@@ -59,6 +59,7 @@ class Process:
             observer=self,
             send_message=lambda receiver, message: self.outboxes.setdefault(receiver, []).append(message),
             request_flush=lambda: None,  # Every tick flushes.
+            record_generation=lambda operation, callback: None,  # No member restarts or is replaced.
             list_alive_peers=list,
         )
 

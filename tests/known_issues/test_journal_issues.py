@@ -6,48 +6,14 @@ from nobleflow.protocol.identifiers import parse_receipt
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal_cluster import JournalCluster
 from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.stale_members import (
+    expire_stream_without_one_member,
+)
 from tests.simulation.test_graceful_exits import assert_resumption, stop_concurrently, stop_gracefully
 from tests.simulation.test_journal_closing import fill_segment, has_log_payload
 from tests.simulation.test_journal_erasures import PROMPT
 from tests.simulation.test_journal_identities import Scenario
-from tests.simulation.test_ledger_fences import (
-    can_end_again,
-    expire_stream_without_one_member,
-    force_close_without_two_members,
-    get_phase,
-    restore_former_members,
-)
 from tests.simulation.test_router_loss_scenarios import start_stream
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus-1: backups of former members elect a leader")
-def test_consensus_1_restored_former_members_commit_nothing():
-    with check_setup():
-        cluster = Scenario(node_count=6)
-        a, b, c, d, e, f = cluster.nodes
-        cluster.advance_time(1)
-        backups = {node: node.disk.copy() for node in (a, b, c)}
-        a.crash()
-        for change in ((b, c, d), (d, c, e), (d, e, f)):
-            cluster.replace_member(*change)
-        cluster.commit_entry(cluster.segment_id, b"second", d)
-        cluster.partition([a, b, c], [d, e, f])
-        for node, backup in backups.items():
-            node.restart(backup)
-        cluster.checks_agreement = False
-        has_second_history = cluster.can_commit([a, b, c])
-
-    assert not has_second_history
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus-1: only the ledger has the generation")
-def test_consensus_1_restored_former_members_do_not_continue_an_open_stream_without_the_ledger():
-    with check_setup():
-        cluster, client, former_members = restore_former_members(is_stream_finished=False)
-        cluster.ledger.outage_started_at = cluster.events.now
-        has_second_ending = can_end_again(cluster, client, former_members)
-
-    assert not has_second_ending
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-3: two empty disks wait for `force-close`")
@@ -96,50 +62,6 @@ def test_known_8_stream_continues_on_two_routers_that_never_crashed():
     assert_resumption(cluster, client, follower)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: a quorum that never stopped needs no ledger")
-def test_open_9_force_close_during_a_partition_gives_no_second_ending_without_the_ledger():
-    with check_setup():
-        cluster, client, (*majority, isolated) = start_stream(3)
-        client.disconnect()
-        cluster.ledger.outage_started_at = cluster.events.now
-        cluster.isolate_router(isolated)
-        cluster.advance_time(4)
-        isolated.processes[0].core.force_close_segment(parse_receipt(client.receipt).segment_id)
-        cluster.advance_time(1)
-        outcomes = []
-        service = isolated.processes[0].core.stream_service
-        service.query_stream(client.receipt, None, lambda outcome, _: outcomes.append(outcome))
-        cluster.run_until(lambda: outcomes)
-        assert outcomes[0].end.reason == "journal_lost"
-        has_second_ending = can_end_again(cluster, client, majority)
-
-    assert not has_second_ending
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: only the ledger knows of the settlement")
-def test_operations_2_expired_stream_does_not_run_again_without_the_ledger():
-    """The returning router's files are no longer of format 2, as after a start under 0.3.0."""
-    with check_setup():
-        cluster, client = expire_stream_without_one_member()
-        cluster.ledger.outage_started_at = cluster.events.now
-        for router in cluster.routers:
-            router.start()
-        has_second_ending = can_end_again(cluster, client, cluster.routers)
-
-    assert not has_second_ending
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: a settlement is no proof of an expiry")
-def test_operations_2_obsolete_copy_of_an_expired_segment_is_deleted():
-    with check_setup():
-        cluster, client = expire_stream_without_one_member()
-        for router in cluster.routers:
-            router.start()
-        cluster.advance_time(60)
-
-    assert get_phase(cluster.routers[-1], client) == "deleted"
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-11: an open segment keeps the log file")
 def test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left():
     with check_setup():
@@ -173,20 +95,11 @@ def test_exits_2_closed_segment_keeps_a_copy_after_concurrent_exits_of_its_holde
     assert count_copies() >= 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-9: only the ledger knows of the `force-close`")
-def test_open_9_force_closed_segment_gets_no_second_ending_without_the_ledger():
-    with check_setup():
-        cluster, client, _, returned_routers = force_close_without_two_members("pause", 0, is_ledger_available=False)
-        has_second_ending = can_end_again(cluster, client, returned_routers)
-
-    assert not has_second_ending
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="witnesses-1: the last member is never fenced")
 def test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit():
     for router_index in range(3):
         with check_setup():
-            cluster, _ = expire_stream_without_one_member()
+            cluster, _ = expire_stream_without_one_member(retention_seconds=60)
             for router in cluster.routers:
                 router.start()
             cluster.advance_time(10)

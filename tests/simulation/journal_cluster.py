@@ -13,6 +13,7 @@ from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage import StorageQueue
 from nobleflow.journal.voter_configuration import list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from tests.simulation.journal_ledger import JournalLedger
 from tests.simulation.memory_storage import MemoryDisk, MemoryStorage
 
 TICK_SECONDS = 0.01
@@ -74,6 +75,7 @@ class Node:
             observer=self,
             send_message=lambda receiver_id, message: self.cluster.send_message(self, receiver_id, message),
             request_flush=lambda: setattr(self, "needs_flush", True),
+            record_generation=self.cluster.ledger.record_generation,
             list_alive_peers=lambda origin_ids: [
                 node.process_id for node in self.cluster.nodes if node.is_up and node is not self
             ],
@@ -167,6 +169,7 @@ class JournalCluster:
         self.random = Random(seed)
         self.config = config or JournalConfig()
         self.now = 0.0
+        self.ledger = JournalLedger()
         self.packets: list[Packet] = []
         self.committed: dict[SegmentId, list[bytes]] = {}
         self.commit_times: dict[tuple[SegmentId, int], float] = {}
@@ -242,6 +245,7 @@ class JournalCluster:
 
     def settle(self) -> None:
         """Run everything that is due, without advancing time."""
+        self.ledger.run_step()
         while self._deliver_packets() | self._run_nodes():
             pass
 

@@ -17,14 +17,14 @@ MAX_OPEN_SEGMENTS = 4
 
 
 class FaultRun:
-    def __init__(self, seed: int, *, changes_configurations: bool = False) -> None:
+    def __init__(self, seed: int, *, changes_configurations: bool = False, node_count: int = 0) -> None:
         config = JournalConfig(
             retention_seconds=(4, 600)[seed % 2],
             journal_file_bytes=4096,
             journal_window_bytes=1024,
             journal_buffer_bytes=256 if seed % 5 == 0 else 1 << 20,
         )
-        node_count = 3 + (seed % 3 if changes_configurations else seed % 3 == 0)
+        node_count = node_count or 3 + (seed % 3 if changes_configurations else seed % 3 == 0)
         self.cluster = cluster = JournalCluster(node_count=node_count, seed=seed, config=config)
         self.changes_configurations = changes_configurations
         self.configurations: dict[tuple[SegmentId, int], VoterConfiguration] = {}

@@ -2,66 +2,25 @@
 
 import pytest
 
-from nobleflow.journal.catalog import Catalog, encode_catalog
 from nobleflow.journal.records import FILE_HEADER_BYTES, encode_file_header
-from nobleflow.ledger.rules import apply_operation
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import ReleaseReceipt
 from nobleflow.router.core_config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.test_graceful_exits import assert_resumption, stop_gracefully
+from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.stale_members import (
+    assert_wait_for_ledger,
+    can_end_again,
+    expire_stream_without_one_member,
+    force_close,
+    force_close_without_two_members,
+    get_phase,
+    restart_all_routers,
+    restore_former_members,
+)
+from tests.simulation.test_graceful_exits import assert_resumption, stop_concurrently, stop_gracefully
 from tests.simulation.test_router_loss_scenarios import assert_progress, get_generation, start_stream
-
-
-def get_phase(router, client):
-    return router.processes[0].core.journal.get_phase(parse_receipt(client.receipt).segment_id)
-
-
-def can_end_again(cluster, client, routers):
-    """Ask `routers` to cancel the stream, and return whether one of them reports that ending."""
-    cluster.ledger.apply_operation = lambda operation: apply_operation(cluster.ledger.state, operation)
-    outcomes = []
-    for _ in range(10):
-        for router in routers:
-            process = router.processes[0]
-            process.core.stream_service.query_stream(
-                client.receipt, None, lambda outcome, _: outcomes.append(outcome), cancels=True
-            )
-        cluster.advance_time(1)
-    assert outcomes
-    return any((end := getattr(outcome, "end", None)) and end.reason == "cancelled" for outcome in outcomes)
-
-
-def assert_wait_for_ledger(cluster, client, router):
-    """The stream stalls for longer than the timeout of a handoff, and continues when the ledger's outage ends."""
-    client.connect(router)
-    cluster.advance_time(5)
-    token_count = len(client.token_ids)
-    cluster.advance_time(15)
-    assert (len(client.token_ids), client.end) == (token_count, None)
-    cluster.ledger.outage_started_at = None
-    assert_progress(cluster, client)
-
-
-def force_close_without_two_members(fault, survivor_index, *, is_ledger_available=True):
-    """Return the cluster, the client, the survivor, which is down again, and the two others, which have returned."""
-    cluster, client, absent_routers = start_stream(3)
-    survivor = absent_routers.pop(survivor_index)
-    client.disconnect()
-    cluster.advance_time(1)
-    for router in absent_routers:
-        router.pause() if fault == "pause" else cluster.isolate_router(router)
-    cluster.isolate_router(survivor)
-    cluster.advance_time(4)
-    survivor.processes[0].core.force_close_segment(parse_receipt(client.receipt).segment_id)
-    cluster.run_until(lambda: get_phase(survivor, client) == "closed")
-    cluster.advance_time(1)
-    survivor.kill(is_power_loss=True)
-    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
-    cluster.network.blocked_links.clear()
-    for router in absent_routers:
-        router.resume()
-    return cluster, client, survivor, absent_routers
 
 
 @pytest.mark.parametrize("survivor_index", [0, 1], ids=["leader survives", "follower survives"])
@@ -76,55 +35,105 @@ def test_force_closed_segment_gets_no_second_ending(fault, survivor_index):
     assert cluster.query_stream(client.receipt).end.reason == "journal_lost"
 
 
-def expire_stream_without_one_member():
-    """The two other members then lose the tombstone, as 0.3.0 discarded the horizons of 0.2.0."""
-    cluster = SimulatedCluster(config=CoreConfig(retention_seconds=1, segment_duration_seconds=1)).start(worker_count=1)
-    *upgraded_routers, absent = cluster.routers
-    client = cluster.open_stream(router=upgraded_routers[0], answer_length=100, max_tokens=100)
-    cluster.run_until(lambda: len(client.token_ids) > 10)
-    absent.kill()
-    cluster.run_until(lambda: {get_phase(router, client) for router in upgraded_routers} == {"deleted"}, 60)
-    for router in upgraded_routers:
-        router.kill()
-        router.disks[0].files["catalog"] = bytearray(encode_catalog(Catalog()))
-    return cluster, client
-
-
-@pytest.mark.parametrize("is_receipt_expired", [False, True], ids=["settled", "expired"])
-def test_expired_stream_does_not_run_again_after_its_tombstones_were_lost(is_receipt_expired):
-    cluster, client = expire_stream_without_one_member()
-    if is_receipt_expired:
-        record = cluster.ledger.state.receipts.pop(decode_receipt(client.receipt))
-        cluster.ledger.state.totals.expired_before = get_segment_time(record.receipt) + 1
-    for router in cluster.routers:
+@pytest.mark.parametrize("is_ledger_available", [True, False])
+@pytest.mark.parametrize("survivor_disk", ["absent", "empty", "backup"])
+@pytest.mark.parametrize("survivor_index", [0, 1], ids=["leader survives", "follower survives"])
+def test_members_that_were_powered_off_give_a_force_closed_segment_no_second_ending(
+    survivor_index, survivor_disk, is_ledger_available, monkeypatch
+):
+    """No process learns of the revocation by itself, and no disk keeps the forced ending."""
+    monkeypatch.setattr("tests.simulation.cluster.routers.poll_fences", lambda *_: None)
+    cluster, client, missing_routers = start_stream(3)
+    survivor = missing_routers.pop(survivor_index)
+    client.disconnect()
+    backup = survivor.disks[0].copy()
+    for router in missing_routers:
+        router.kill(is_power_loss=True)
+    cluster.advance_time(4)
+    cluster.ledger.outage_started_at = cluster.events.now  # It gets the revocation, but not the settlement.
+    force_close(cluster, survivor, client)
+    cluster.advance_time(2)
+    assert cluster.query_stream(client.receipt).end.reason == "journal_lost"
+    survivor.kill(is_power_loss=True)
+    cluster.advance_time(1)
+    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
+    if survivor_disk != "absent":
+        survivor.disks[0] = MemoryDisk() if survivor_disk == "empty" else backup
+        survivor.start()
+    for router in missing_routers:
         router.start()
+
+    assert not can_end_again(cluster, client, missing_routers)
+    cluster.ledger.outage_started_at = None
+    assert not can_end_again(cluster, client, missing_routers)
+
+
+def expire_receipts(cluster, client):
+    cluster.ledger.state.totals.expired_before = get_segment_time(decode_receipt(client.receipt)) + 1
+
+
+@pytest.mark.parametrize("is_ledger_available", [True, False])
+@pytest.mark.parametrize("is_receipt_expired", [False, True], ids=["settled", "expired"])
+def test_expired_stream_does_not_run_again_after_its_tombstones_were_lost(is_receipt_expired, is_ledger_available):
+    cluster, client = expire_stream_without_one_member(retention_seconds=30)
+    if is_receipt_expired:
+        del cluster.ledger.state.receipts[decode_receipt(client.receipt)]
+        expire_receipts(cluster, client)
+    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
+    restart_all_routers(cluster)
 
     assert not can_end_again(cluster, client, cluster.routers)
+    cluster.ledger.outage_started_at = None
+    assert not can_end_again(cluster, client, cluster.routers)
+    cluster.advance_time(1)
     assert cluster.is_ready()
+    assert get_phase(cluster.routers[-1], client) != "deleted"
+
+    cluster.run_until(lambda: {get_phase(router, client) for router in cluster.routers} == {"deleted"}, 30)
 
 
-def restore_former_members(*, is_stream_finished):
-    """Replace all three members, and start their backups where they reach only each other and the ledger."""
-    cluster, client, former_members = start_stream(6)
-    backups = {router: router.disks[0].copy() for router in former_members}
-    for router in former_members:
-        cluster.lose_router(router)
-        cluster.advance_time(15)
-    if is_stream_finished:
-        cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), 120)
-    client.disconnect()
+def test_expired_stream_does_not_run_again_if_the_ledger_fails_after_the_confirmation(monkeypatch):
+    monkeypatch.setattr(LedgerLink, "find_finished_receipts", lambda *_: None)
+    cluster, client = expire_stream_without_one_member()
+    for _ in range(2):
+        restart_all_routers(cluster)
+        assert not can_end_again(cluster, client, cluster.routers)
+        assert {get_phase(router, client) for router in cluster.routers} == {"active"}
+        for router in cluster.routers:  # Each later leader must ask too.
+            router.kill()
+            router.start()
+            assert not can_end_again(cluster, client, cluster.routers)
+
+
+def test_obsolete_copies_stay_until_the_last_reservation_of_their_segment_is_closed():
+    cluster = SimulatedCluster(config=CoreConfig(retention_seconds=5)).start(worker_count=2)
+    settled, unsettled = (
+        cluster.open_stream(router=cluster.routers[0], answer_length=n, max_tokens=n) for n in (99, 900)
+    )
+    cluster.run_until(lambda: settled.token_ids and unsettled.token_ids)
+    assert parse_receipt(settled.receipt).segment_id == parse_receipt(unsettled.receipt).segment_id
+    unsettled.disconnect()
+    backups = {router: router.disks[0].copy() for router in cluster.routers}
+    cluster.run_until(lambda: cluster.ledger.count_open_reservations() == 1)
     for router, backup in backups.items():
-        cluster.isolate_router(router, cluster.routers)
+        router.kill()
         router.disks[0] = backup
-        router.start()
-    return cluster, client, former_members
+    restart_all_routers(cluster)
+    cluster.advance_time(60)
+    assert "deleted" not in {get_phase(router, settled) for router in cluster.routers}
+
+    cluster.ledger.apply_operation(ReleaseReceipt(unsettled.receipt, unsettled.request.wallet_id))
+    cluster.advance_time(4.9)
+
+    assert "deleted" not in {get_phase(router, settled) for router in cluster.routers}
+    cluster.run_until(lambda: {get_phase(router, settled) for router in cluster.routers} == {"deleted"})
 
 
 def test_restored_former_members_do_not_continue_a_settled_stream():
     assert not can_end_again(*restore_former_members(is_stream_finished=True))
 
 
-@pytest.mark.parametrize("ledger_fault", ["outage", "lost receipt", "released receipt"])
+@pytest.mark.parametrize("ledger_fault", ["outage", "lost receipt", "released receipt", "expired"])
 def test_open_stream_continues_after_a_restart_of_all_members(ledger_fault):
     cluster, client, members = start_stream(3)
     client.disconnect()
@@ -134,12 +143,14 @@ def test_open_stream_continues_after_a_restart_of_all_members(ledger_fault):
         cluster.ledger.outage_started_at = cluster.events.now
     elif ledger_fault == "lost receipt":
         del cluster.ledger.state.receipts[decode_receipt(client.receipt)]
+    elif ledger_fault == "expired":
+        expire_receipts(cluster, client)
     else:
         cluster.ledger.apply_operation(ReleaseReceipt(client.receipt, client.request.wallet_id))
     for router in members:
         router.start()
 
-    assert_resumption(cluster, client, members[0])
+    (assert_wait_for_ledger if ledger_fault == "outage" else assert_resumption)(cluster, client, members[0])
 
 
 @pytest.mark.parametrize("lost_index", [0, 1], ids=["leader lost", "follower lost"])
@@ -157,33 +168,26 @@ def test_two_paused_members_continue_without_the_ledger_and_the_third(lost_index
     assert_resumption(cluster, client, members[0])
 
 
-@pytest.mark.parametrize("fault", ["pause", "crash"])
-def test_three_members_continue_without_the_ledger_after_a_time_without_a_quorum(fault):
+@pytest.mark.parametrize("fault", ["pause", "pause and crash", "crash"])
+def test_three_members_need_the_ledger_after_a_time_without_a_quorum_only_if_two_have_restarted(fault):
     cluster, client, (leader, *followers) = start_stream(3)
     cluster.add_worker(router=leader, decode_tokens_per_second=10)
     client.disconnect()
     cluster.ledger.outage_started_at = cluster.events.now
+    crashed_routers = followers[: {"pause": 0, "pause and crash": 1, "crash": 2}[fault]]
     for router in followers:
-        router.pause() if fault == "pause" else router.kill()
+        router.kill() if router in crashed_routers else router.pause()
     cluster.advance_time(10)
     for router in followers:
-        router.resume() if fault == "pause" else router.start()
+        router.start() if router in crashed_routers else router.resume()
 
-    assert_resumption(cluster, client, leader)
+    (assert_wait_for_ledger if fault == "crash" else assert_resumption)(cluster, client, leader)
 
 
 def mark_logs_as_format_2(router):
     for name, data in router.disks[0].files.items():
         if name.endswith(".log"):
             data[:FILE_HEADER_BYTES] = encode_file_header(version=2)
-
-
-def restart_all_routers(cluster):
-    for router in cluster.routers:
-        if router.is_running:
-            router.kill()
-    for router in cluster.routers:
-        router.start()
 
 
 def test_expired_stream_of_format_2_does_not_run_again_without_the_ledger():
@@ -199,23 +203,28 @@ def test_expired_stream_of_format_2_does_not_run_again_without_the_ledger():
     assert not can_end_again(cluster, client, cluster.routers)
 
 
-def test_live_stream_of_format_2_needs_the_ledger_only_once():
+def test_live_stream_of_format_2_needs_the_ledger_only_after_a_restart_of_all_routers():
     cluster, client, members = start_stream(3)
     client.disconnect()
     for router in members:
         router.kill()
         mark_logs_as_format_2(router)
-    cluster.ledger.outage_started_at = cluster.events.now
-    restart_all_routers(cluster)
-    assert_wait_for_ledger(cluster, client, members[0])
-
-    client.disconnect()
-    cluster.ledger.outage_started_at = cluster.events.now
     restart_all_routers(cluster)
     assert_resumption(cluster, client, members[0])
 
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    for router in members:
+        router.kill()
+        router.start()
+        cluster.advance_time(4)
+        assert_resumption(cluster, client, router)
+        client.disconnect()
+    restart_all_routers(cluster)
+    assert_wait_for_ledger(cluster, client, members[0])
 
-def test_segment_of_two_members_continues_after_a_restart_of_all_routers_without_the_ledger():
+
+def test_segment_of_two_members_waits_for_the_ledger_after_a_restart_of_all_routers():
     cluster, client, members = start_stream(3)
     members[2].kill()
     cluster.advance_time(35)
@@ -224,7 +233,39 @@ def test_segment_of_two_members_continues_after_a_restart_of_all_routers_without
     cluster.ledger.outage_started_at = cluster.events.now
     restart_all_routers(cluster)
 
-    assert_resumption(cluster, client, members[0])
+    assert_wait_for_ledger(cluster, client, members[0])
+
+
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+@pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize("member_count", [2, 3])
+def test_restart_of_one_member_needs_no_ledger(member_count, restarted_index, has_empty_disk):
+    cluster, client, members = start_stream(3)
+    for router in members[member_count:]:
+        cluster.lose_router(router)
+        cluster.advance_time(35)
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    (restarted := members[restarted_index]).kill(is_power_loss=True)
+    if has_empty_disk:
+        restarted.disks[0] = MemoryDisk()
+    restarted.start()
+
+    cluster.run_until(lambda: get_phase(restarted, client) == "active")
+    assert_resumption(cluster, client, restarted)
+
+
+def test_routers_that_wait_for_the_ledger_exit_gracefully_and_lose_nothing():
+    cluster, client, members = start_stream(3)
+    client.disconnect()
+    cluster.ledger.outage_started_at = cluster.events.now
+    restart_all_routers(cluster)
+    cluster.advance_time(5)
+
+    stop_concurrently(cluster, members)
+
+    restart_all_routers(cluster)
+    assert_wait_for_ledger(cluster, client, members[0])
 
 
 @pytest.mark.parametrize("failed_index", [0, 1], ids=["leader", "follower"])
@@ -257,13 +298,20 @@ def test_stream_continues_through_a_rolling_restart_without_the_ledger(is_gracef
     assert_resumption(cluster, client, members[1])
 
 
-def test_members_are_replaced_without_the_ledger():
+def test_only_one_member_is_replaced_until_the_ledger_has_recorded_that():
     cluster, client, members = start_stream(6)
     cluster.ledger.outage_started_at = cluster.events.now
-    for router in members:
+    for router in members[:2]:
         cluster.lose_router(router)
         cluster.advance_time(15)
         assert_progress(cluster, client)
+        assert get_generation(cluster, client) == 1
+
+    cluster.ledger.outage_started_at = None
+    cluster.run_until(lambda: get_generation(cluster, client) == 2, timeout_seconds=2)
+    cluster.advance_time(2)
+    cluster.lose_router(members[2])
+    assert_progress(cluster, client)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

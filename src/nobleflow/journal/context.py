@@ -6,6 +6,7 @@ from random import Random
 
 from nobleflow.journal.catch_up_queue import CatchUpQueue
 from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.confirmation import GenerationRecorder
 from nobleflow.journal.fences import SegmentFences
 from nobleflow.journal.health import MonitoredStorage, PeerHealth, RunningClock
 from nobleflow.journal.interface import JournalObserver, Member
@@ -25,6 +26,7 @@ class Context:
     storage: MonitoredStorage
     peers: PeerHealth
     fences: SegmentFences
+    record_generation: GenerationRecorder
     catch_up_limit: RateLimit
     """Of received bytes."""
     catch_up_queue: CatchUpQueue

@@ -81,6 +81,9 @@ class MessageDispatcher:
             self._configuration_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
             self._exchange_configurations()
             self._abandonment.check_timeouts()
+            if expired_ids := [key for key, replica in self._replicas.by_id.items() if replica.is_past_retention()]:
+                logger.warning("stale segments deleted", extra={"segment_ids": [key.hex() for key in expired_ids]})
+                self.receive_tombstones(build_ranges(expired_ids))
 
     def receive_message(self, sender: ProcessId, message: JournalMessage) -> None:
         match message:

@@ -63,7 +63,7 @@ class Election:
     def start_campaign(self) -> None:
         """Raise the term, which replaces this object, and ask for votes."""
         replica = self._replica
-        if not replica.can_vote() or replica.lacks_generation():
+        if not replica.can_vote():
             return
         replica.raise_term(replica.log.term + 1)
         election = replica.election

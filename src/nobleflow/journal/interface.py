@@ -94,11 +94,8 @@ class JournalPort(Protocol):
         process restarts before the segment is closed. Raises ValueError if `get_log_position` returns None.
         """
 
-    def has_restarted(self, segment_id: SegmentId) -> bool:
-        """Return whether this process became a member of the open segment in an earlier boot."""
-
-    def may_be_expired(self, segment_id: SegmentId) -> bool:
-        """Return whether the open segment's log is from format 1 or 2, and no leader has called `mark_log_verified`."""
+    def is_log_unverified(self, segment_id: SegmentId) -> bool:
+        """Return whether two members have recovered together, and no leader has called `mark_log_verified` since."""
 
     def mark_log_verified(self, segment_id: SegmentId) -> None:
         """The ledger has finished none of the open streams. The followers learn that with the next `Append`."""

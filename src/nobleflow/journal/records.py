@@ -56,10 +56,6 @@ def encode_file_header(version: int = FORMAT_VERSION) -> bytes:
     return add_checksum(_FILE_FIELDS.pack(_MAGIC, version))
 
 
-def precedes_format_3(data: bytes) -> bool:
-    return data[:FILE_HEADER_BYTES] in (encode_file_header(1), encode_file_header(2))
-
-
 def check_format_version(file_name: str, data: bytes) -> None:
     """Refuse an intact header of an unknown version. A corrupt header passes, because the content has checksums."""
     fields = remove_checksum(data[:FILE_HEADER_BYTES])

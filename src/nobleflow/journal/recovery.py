@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from nobleflow.journal.messages import TermQuery
 from nobleflow.protocol.identifiers import ProcessId
 
 
@@ -29,6 +30,9 @@ class Recovery:
     """An entry that the leader of the current term appended after it heard from this boot."""
     new_disk_ids: set[ProcessId] = field(default_factory=set)
     """The peers whose last report said that their disk is new."""
+    unconfirmed_queries: dict[ProcessId, TermQuery] = field(default_factory=dict)
+    """The queries that this member answered before the ledger had confirmed it, and must answer again."""
+    has_used_confirmation: bool = False
 
     def has_adopted_term(self) -> bool:
         return not self.awaited_ids

@@ -31,7 +31,7 @@ class _StateRecord(msgspec.Struct, array_like=True):
     has_new_disk: bool = False
     recovered_generation: int = -1
     is_uncommitted: bool = False
-    may_be_expired: bool = False
+    is_unverified: bool = False
     """The last five are absent before format 4."""
 
 
@@ -53,8 +53,8 @@ class SegmentLog:
         """Up to this generation, the disk is not new, whichever boot a configuration names."""
         self.is_uncommitted = False
         """This member has applied no entry, and has appended none after a known commit."""
-        self.may_be_expired = False
-        """The log is from format 1 or 2, whose tombstones can be lost, and no leader has checked it in the ledger."""
+        self.is_unverified = False
+        """Two members have recovered together, and no leader has compared the log with the ledger since."""
         self.last_index = 0
         self._write_ahead_log = write_ahead_log
         self._term_position: Position = 0
@@ -77,7 +77,7 @@ class SegmentLog:
         if record.kind == STATE_RECORD_KIND:
             state = msgspec.msgpack.decode(record.payload, type=_StateRecord)
             self.header_boot_ids = state.first_boot_id, state.second_boot_id, state.third_boot_id
-            self.may_be_expired = state.may_be_expired
+            self.is_unverified = state.is_unverified
             if state.configuration and state.configuration.generation > self.configuration.generation:
                 self.configuration = state.configuration
             if state.configuration == self.configuration:
@@ -113,9 +113,9 @@ class SegmentLog:
             self.is_uncommitted = False
             self._append_state_record()
 
-    def write_expiry_flag(self, *, may_be_expired: bool) -> None:
-        if may_be_expired != self.may_be_expired:
-            self.may_be_expired = may_be_expired
+    def write_verification_flag(self, *, is_unverified: bool) -> None:
+        if is_unverified != self.is_unverified:
+            self.is_unverified = is_unverified
             self._append_state_record()
 
     def write_term(self, term: int) -> None:
@@ -233,7 +233,7 @@ class SegmentLog:
             self.has_new_disk,
             self._recovered_generation,
             self.is_uncommitted,
-            self.may_be_expired,
+            self.is_unverified,
         )
         return msgspec.msgpack.encode(state)
 

@@ -48,7 +48,6 @@ def restore_logs(
         if record.segment_id not in logs:
             logs[record.segment_id] = SegmentLog(record.segment_id, UNKNOWN_BOOT_IDS, write_ahead_log)
         logs[record.segment_id].restore_record(position, record)
-        logs[record.segment_id].may_be_expired |= write_ahead_log.is_legacy_record(position)
     for segment_id in catalog.markers:
         if process_id not in list_holders(segment_id, catalog.added_ids.get(segment_id, ())):
             raise _build_foreign_data_error(segment_id, process_id)

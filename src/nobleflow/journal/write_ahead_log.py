@@ -16,7 +16,6 @@ from nobleflow.journal.records import (
     decode_records,
     encode_file_header,
     encode_record_header,
-    precedes_format_3,
 )
 from nobleflow.journal.storage import StorageOperation, WriteFile
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
@@ -78,7 +77,6 @@ class WriteAheadLog:
             if (match := _FILE_NAME_PATTERN.fullmatch(name))
         }
         self._old_file_numbers = list(self._files)
-        self._legacy_file_numbers: set[int] = set()
         self._marker = self._read_marker()
         self._can_mark = True
         """The present write has no marker yet."""
@@ -102,19 +100,13 @@ class WriteAheadLog:
         for file_number in self._old_file_numbers:
             name, log_file = _get_file_name(file_number), self._files[file_number]
             data = _FileScanner(self._storage, name)
-            check_format_version(name, header := data[0:FILE_HEADER_BYTES])
-            if precedes_format_3(header):
-                self._legacy_file_numbers.add(file_number)
+            check_format_version(name, data[0:FILE_HEADER_BYTES])
             for offset, record in self._scan_file(data):
                 if record is None:
                     self._storage.record_corruption(name, offset)
                 elif record.kind != MARKER_RECORD_KIND:
                     position = log_file.last_positions[record.segment_id] = file_number << _OFFSET_BITS | offset
                     yield position, record
-
-    def is_legacy_record(self, position: Position) -> bool:
-        """Return whether a `position` from `scan_records` is in a file of format 1 or 2."""
-        return position >> _OFFSET_BITS in self._legacy_file_numbers
 
     def _scan_file(self, data: _FileScanner) -> Iterator[tuple[int, Record | None]]:
         """A corrupt or zeroed header hides only the records before the next marker."""

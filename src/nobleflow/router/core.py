@@ -198,13 +198,13 @@ class RouterCore:
             observer=self._table,
             send_message=outbox.send,
             request_flush=self._ticks.request_write,
+            record_generation=ledger.record_generation,
             list_alive_peers=lambda origin_ids: [
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
             get_timeout_factor=lambda: self._congestion.timeout_factor,
             list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
         )
-        self.journal.fences.record_generation = ledger.record_generation
         self._redundancy = RedundancyController(self.journal, info, membership)
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
@@ -495,7 +495,6 @@ class RouterCore:
             streams = list(dict.fromkeys(streams + timed_streams))
         for stream in streams:
             stream.check_timeouts(read_at, now)
-        self._table.check_takeovers(read_at)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
         self._adapt_batching()

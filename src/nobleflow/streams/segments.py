@@ -14,7 +14,6 @@ from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.token_store import StallCause
 from nobleflow.dataplane.writers import WriterEvent
-from nobleflow.journal.fences import LEDGER_TIMEOUT_SECONDS
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.ledger import (
@@ -71,8 +70,6 @@ class Segment:
         """The processes that asked this follower about one of the segment's streams."""
         self.is_leading = False
         self.missed_heartbeat_at = -inf
-        self.takeover_deadline = inf
-        """When the streams resume without the ledger's word that none has finished. Never if `may_be_expired`."""
         self._lost_leadership_count = 0
         self.is_forced = False
         self.accepts_streams = False
@@ -173,20 +170,18 @@ class Segment:
                 close_segment()
 
     def start_leading(self, leaderless_seconds: float) -> None:
-        """After a restart, the log may be a copy from before the streams' ends. See journal/ledger-fences.md."""
-        ledger, now = self._table.context.ledger, self._table.context.clock.monotonic()
-        self.missed_heartbeat_at = now - leaderless_seconds
-        may_be_expired = self._table.journal.may_be_expired(self.segment_id)
-        may_be_obsolete = (self._table.journal.has_restarted(self.segment_id) or may_be_expired) and not self.is_forced
-        if may_be_obsolete and (receipts := self._list_open_receipts()):
+        """An unverified log may be a copy from before the streams' ends. See journal/ledger-confirmation.md."""
+        context, journal = self._table.context, self._table.journal
+        self.missed_heartbeat_at = context.clock.monotonic() - leaderless_seconds
+        if (
+            journal.is_log_unverified(self.segment_id)
+            and not self.is_forced
+            and (receipts := self._list_open_receipts())
+        ):
             callback = partial(self._receive_finished_receipts, self._lost_leadership_count)
-            ledger.find_finished_receipts(FindFinishedReceipts(receipts[:MAX_BULK_ITEMS]), callback)
-            if may_be_expired:
-                return
-            if (timeout_seconds := LEDGER_TIMEOUT_SECONDS - ledger.get_outage_seconds()) > 0:
-                self.takeover_deadline = now + timeout_seconds
-                return
-        self.resume_streams()
+            context.ledger.find_finished_receipts(FindFinishedReceipts(receipts[:MAX_BULK_ITEMS]), callback)
+        else:
+            self._resume_streams()
 
     def _list_open_receipts(self) -> list[str]:
         return [stream.opening.receipt for stream in self.streams.values() if stream.info and stream.end is None]
@@ -203,14 +198,13 @@ class Segment:
     def _check_finished_receipts(self, receipts: set[str]) -> None:
         if not receipts.isdisjoint(self._list_open_receipts()):
             logger.error("segment lacks the end of a settled stream", extra={"segment_id": self.segment_id.hex()})
-            self.takeover_deadline = inf
             self._table.journal.mark_obsolete(self.segment_id)
         elif not self.is_leading:
-            self._table.journal.mark_log_verified(self.segment_id)
-            self.resume_streams()
+            self._resume_streams()
 
-    def resume_streams(self) -> None:
-        self.is_leading, self.takeover_deadline, context = True, inf, self._table.context
+    def _resume_streams(self) -> None:
+        self._table.journal.mark_log_verified(self.segment_id)
+        self.is_leading, context = True, self._table.context
         self._delay_cause = StallCause.LEADER_CHANGE
         for index, stream in self.streams.items():
             if stream.info is None:
@@ -229,7 +223,7 @@ class Segment:
             if leader := self._table.context.streams.get(stream.opening.receipt):
                 leader.release_stream()
         self._records, self._entries = [], []
-        self._commit_deadline = self.takeover_deadline = inf
+        self._commit_deadline = inf
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
 
@@ -328,10 +322,6 @@ class SegmentTable:
         segment_id = parse_receipt(receipt).segment_id
         if segment_id in self.segments or self.journal.get_log_position(segment_id):
             self.get_segment(segment_id).searcher_ids.add(process_id)
-
-    def check_takeovers(self, now: float) -> None:
-        for segment in [segment for segment in self.segments.values() if now >= segment.takeover_deadline]:
-            segment.resume_streams()
 
     def list_led_segments(self) -> list[Segment]:
         return [segment for segment in self.segments.values() if segment.is_leading]

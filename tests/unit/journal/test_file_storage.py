@@ -20,6 +20,7 @@ from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.records import RECORD_HEADER_BYTES, FormatVersionError, encode_file_header
 from nobleflow.journal.storage import DeleteFile, ReadFile, StorageCompletion, WriteFile
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.ledger import SegmentRecord
 from tests.support import wait_until
 
 PAYLOADS = [b"<entry %d>" % index * 300 for index in range(20)]
@@ -45,6 +46,7 @@ class Process:
                 observer=self,
                 send_message=lambda receiver, message: self.loop.call_soon(self.deliver_message, receiver, message),
                 request_flush=lambda: self.loop.call_soon(self.journal.flush),
+                record_generation=lambda operation, callback: callback(SegmentRecord(operation.generation)),
                 list_alive_peers=list,
             )
         except Exception:
