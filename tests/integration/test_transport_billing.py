@@ -94,6 +94,25 @@ async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
     assert results == [TIMEOUT_ERRORS[language]] * len(calls)
     [reservation] = (await cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))).receipts
     assert (await probe.wait_for_settlement(reservation.receipt))["charged"] < call.max_tokens
+    await probe.verify_balance(0)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_call_whose_whole_answer_is_lost_in_a_proxy_pays_nothing(
+    start_probe: ProbeFactory, language: str, stream: bool
+) -> None:
+    """The answer is settled before the call times out. A second call keeps the program running for the report."""
+    probe = await start_probe(balance=1000, worker_count=2)
+    cluster = probe.cluster
+    async with start_discarding_proxy(cluster) as proxy_url:
+        calls = Call(5, stream=stream, timeout_seconds=4, max_retries=0), Call(2000, timeout_seconds=13, max_retries=0)
+        results = await run_calls(language, [proxy_url], probe.wallet.api_key, cluster.model, *calls)
+
+    assert results == [TIMEOUT_ERRORS[language]] * 2
+    [reservation] = (await cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))).receipts
+    receipt = await probe.wait_for_settlement(reservation.receipt)
+    assert (receipt["charged"], receipt["refunded"]) == (5, 5)
+    await probe.verify_balance(0)
 
 
 JAVASCRIPT_PROGRAM = """
@@ -141,8 +160,9 @@ async def test_program_that_ends_after_a_call_without_a_response_cancels_it(star
 
     reservations = (await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))).receipts
     assert len(reservations) == len(modes)
-    for reservation in reservations:
-        await probe.wait_for_settlement(reservation.receipt)
+    receipts = [await probe.wait_for_settlement(reservation.receipt) for reservation in reservations]
+    assert any(receipt["charged"] for receipt in receipts)
+    await probe.verify_balance(0)
 
 
 NATIVE_JAVASCRIPT_PROGRAM = """
@@ -195,7 +215,8 @@ async def test_native_stream_without_a_receipt_is_cancelled_unless_it_has_the_ca
             [receipts[mode]] = {item.receipt for item in page.receipts} - set(receipts.values())
 
     for mode in modes:
-        await probe.wait_for_settlement(receipts[mode])
+        receipt = await probe.wait_for_settlement(receipts[mode])
+        assert receipt["refunded"] == receipt["charged"]
     page = await cluster.ledger_client.execute(ListReceipts(wallet.wallet_id))
     assert [item.receipt for item in page.receipts if item.state != "settled"] == [receipts["own_key"]]
 

@@ -7,7 +7,7 @@ from zlib import crc32
 
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Each version only adds files, record kinds and trailing fields, so the files of earlier ones are read as they are."""
 
 STATE_RECORD_KIND = 0

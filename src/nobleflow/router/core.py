@@ -40,6 +40,7 @@ from nobleflow.router.core_load import (
     compute_tick_share,
 )
 from nobleflow.router.core_pacing import FramePacer
+from nobleflow.router.core_pauses import Pause, PauseDetector
 from nobleflow.router.core_ticks import NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -93,8 +94,6 @@ _VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
 TIMER_INTERVAL_SECONDS = 0.02
 _STREAM_CHECK_SECONDS = 0.25
 _CHECKS_PER_FULL_ROUND = 4
-_PAUSE_SECONDS = 1.0
-"""Longer than the verification of all readers takes, which must not cause the next one."""
 
 
 class CoreHost(Timers, Protocol):
@@ -215,7 +214,7 @@ class RouterCore:
         self._relay_receiver_ids: set[ProcessId] = set()
         self._stream_check_count = 0
         self._read_at = self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
-        self._ran_at = self._read_at
+        self._pauses = PauseDetector(clock)
         self._resumed_at = -inf
 
     # Events from the host.
@@ -265,6 +264,7 @@ class RouterCore:
     def check_timeouts(self) -> None:
         """Call it again after `compute_timer_delay`."""
         tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
+        self._detect_pause(now)
         if not tick_seconds:
             self._check_timeouts(self._checked_at)
             self._send_messages()
@@ -285,7 +285,6 @@ class RouterCore:
         """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
         read_at, now = self._checked_at, self._clock.monotonic()
         self._read_at, self._checked_at = read_at, now
-        self._detect_pause(now)
         self._congestion.check_timeouts(now)
         self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
         if now - read_at > STALL_SECONDS:
@@ -442,6 +441,7 @@ class RouterCore:
 
     def _read_input(self) -> None:
         now = self._clock.monotonic()
+        self._detect_pause(now)
         self._pacer.start_tick(self._ticks.tick_seconds, now)
         if tick_seconds := self._ticks.tick_seconds:
             self._host.read_worker_sockets()
@@ -527,17 +527,19 @@ class RouterCore:
         return not any(load.stream_count for load in loads)
 
     def _detect_pause(self, now: float) -> None:
-        """Clients may have left while this process did not run, and their workers' backlog may be read first."""
-        if has_paused := now - self._ran_at > _PAUSE_SECONDS:
+        if (pause := self._pauses.detect_pause(now)) is Pause.LONG:
             self._resumed_at = now
         self._leader_context.awaits_revocations = (
             now < self._resumed_at + LEDGER_TIMEOUT_SECONDS
             and self.journal.fences.confirmed_at < self._resumed_at - CONFIRMATION_LIFETIME_SECONDS
         )
-        if has_paused:
+        if pause is not None:
             for stream in list(self._streams.values()):
-                stream.verify_readers(now)
-        self._ran_at = self._clock.monotonic()
+                if pause is Pause.LONG:
+                    stream.verify_readers(now)
+                else:
+                    stream.handle_short_pause(now, verifies_remote_readers=pause is Pause.STOPPED)
+            self._pauses.restart_measurement()
 
     def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Any]) -> None:
         now = self._clock.monotonic()

@@ -54,6 +54,9 @@ class FleetClient:
         self._service = run.select_service()
         self._reader = self._service.create_stream(request, self)
 
+    def is_connected(self):
+        return True
+
     def verify_client(self, callback):
         callback()
 

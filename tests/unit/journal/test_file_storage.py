@@ -17,7 +17,7 @@ from nobleflow.journal.file_storage import DirectoryLockedError, FileStorage
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
-from nobleflow.journal.records import RECORD_HEADER_BYTES, FormatVersionError, encode_file_header
+from nobleflow.journal.records import FORMAT_VERSION, RECORD_HEADER_BYTES, FormatVersionError, encode_file_header
 from nobleflow.journal.storage import DeleteFile, ReadFile, StorageCompletion, WriteFile
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import SegmentRecord
@@ -195,9 +195,9 @@ async def test_closing_deletes_the_log_and_a_corrupt_item_is_repaired(
 
 @pytest.mark.parametrize("name", ["0000000001.log", "catalog"])
 async def test_unknown_format_version_is_refused_and_left_untouched(tmp_path: Path, name: str) -> None:
-    (tmp_path / name).write_bytes(encode_file_header(version=5))
+    (tmp_path / name).write_bytes(encode_file_header(version=FORMAT_VERSION + 1))
 
-    with pytest.raises(FormatVersionError, match="format_version=5"):
+    with pytest.raises(FormatVersionError, match=f"format_version={FORMAT_VERSION + 1}"):
         Process({}, 1, tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == [name]
 
