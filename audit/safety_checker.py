@@ -174,7 +174,7 @@ class SafetyChecker:
         received = {call.response.get("id") for call in host.response_calls}
         for receipt, row in host.ledger_receipts.items():
             if row["wallet_id"] == host.responses_wallet_id:
-                self.require("not_received", receipt in received or not row["charged"], receipt, row=row)
+                self.require("not_received", receipt in received or row["charged"] == row["refunded"], receipt, row=row)
 
     def check_end(self, request: Request, final: FinalStream) -> None:
         end, answer_length = final.reading.end, get_answer_length(request.prompt)
@@ -223,7 +223,9 @@ class SafetyChecker:
             self.require("retention", not row["charged"], receipt, row=row, error=final.reading.error)
             return
         token_count = len(list_token_ids(final.reading))
-        self.require("charge", row["charged"] == token_count, receipt, row=row, token_count=token_count)
+        self.require(
+            "charge", row["charged"] == row["token_count"] == token_count, receipt, row=row, token_count=token_count
+        )
         last = merge_resumed_epochs(final.details["assignments"])[-1] if final.details["assignments"] else None
         amount = token_count - last["start_offset"] if last and "reason" in end else 0
         is_right = (row["paid_amount"] or 0) == amount and (not amount or row["paid_worker_id"] == last["worker_id"])
@@ -246,15 +248,21 @@ class SafetyChecker:
         self.require("payee", is_right, receipt, row=row, workers=[assignment.worker_id for assignment in seen])
 
     def check_wallets(self, host: HostRecord) -> None:
+        received_receipts = {request.receipt for request in host.requests}
+        received_receipts.update(call.response.get("id") for call in host.response_calls)
         for wallet in host.wallets:
             wallet_id, final = wallet.wallet_id, wallet.final
             rows = [row for row in host.ledger_receipts.values() if row["wallet_id"] == wallet_id]
-            balance = wallet.deposited - sum(row["charged"] or 0 for row in rows)
+            balance = wallet.deposited - sum(row["charged"] - row["refunded"] for row in rows)
             is_exact = (final.get("balance"), final.get("reserved")) == (balance, 0)
             self.require("balance", is_exact, wallet_id, expected_balance=balance, final=final)
             for sample in filter(None, [*wallet.samples, final]):
                 is_covered = 0 <= sample["reserved"] <= sample["balance"] and sample["available"] >= 0
                 self.require("non_negative", is_covered, wallet_id, sample=sample)
+            for row in rows:
+                # These clients make no keyless SDK retries, so only a receipt that nobody got is refunded, in full.
+                amounts = (0,) if row["receipt"] in received_receipts else (0, row["charged"])
+                self.require("refund", row["refunded"] in amounts, row["receipt"], row=row)
             if wallet_id == host.responses_wallet_id:
                 continue  # `not_received` checks its other receipts.
             requests = [request for request in host.requests if request.wallet_id == wallet_id]

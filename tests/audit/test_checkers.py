@@ -66,7 +66,7 @@ def test_payment_for_a_deleted_response_is_checked(payee_id, amount, is_violatio
     call = ResponseCall("question", 16, False, 200, {"id": RECEIPT}, deletion_status=200)
     row = {"wallet_id": "wallet", "state": "settled", "charged": 16, "paid_worker_id": payee_id, "paid_amount": amount}
     host = HostRecord(30, response_calls=[call], workers=[build_worker("first"), build_worker("second", 2, 10)])
-    host.ledger_receipts[RECEIPT] = row
+    host.ledger_receipts[RECEIPT] = row | {"token_count": 16, "refunded": 0}
     host.final_streams[RECEIPT] = FinalStream(Reading("final", "", 0, 200, status=404), None)
     verdict = Verdict()
 

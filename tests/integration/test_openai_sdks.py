@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Any
 from urllib.parse import urlsplit
@@ -129,14 +130,15 @@ async def read_journal_text(probe: Probe, receipt: str) -> str:
         return await client.resume_stream(receipt).read_text()
 
 
+async def copy_data(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+        while data := await reader.read(1 << 16):
+            writer.write(data)
+
+
 @contextlib.asynccontextmanager
 async def serve_load_balancer(cluster: LocalCluster) -> AsyncIterator[str]:
     """Yield the URL of a TCP proxy to the first router that is running."""
-
-    async def copy_data(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
-            while data := await reader.read(1 << 16):
-                writer.write(data)
 
     async def forward_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         url = urlsplit(next(router.url for router in cluster.routers if router.is_running))
@@ -197,6 +199,43 @@ async def test_automatic_retry_after_a_router_dies_is_billed_once(start_probe: P
         await probe.cluster.kill([probe.cluster.routers[0]])
         await answer.verify_text_and_charge()
     await probe.verify_balance(TOKEN_COUNT)
+
+
+@contextlib.asynccontextmanager
+async def serve_lossy_proxy(router_url: str, lost_receipts: list[str]) -> AsyncIterator[str]:
+    """Yield the URL of a TCP proxy that reads the first whole answer, and then closes without having passed it on."""
+
+    async def forward_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async def lose_answer() -> None:
+            with contextlib.closing(writer):
+                data = b""
+                while b"completion_tokens" not in data:
+                    data += await router_reader.readexactly(1)
+                lost_receipts.append(re.search(rb"nf_\w+", data)[0].decode())
+
+        url = urlsplit(router_url)
+        router_reader, router_writer = await asyncio.open_connection(url.hostname, url.port)
+        forward_response = copy_data(router_reader, writer) if lost_receipts else lose_answer()
+        await asyncio.gather(copy_data(reader, router_writer), forward_response)
+
+    async with await asyncio.start_server(forward_connection, "127.0.0.1", 0) as server:
+        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+@pytest.mark.parametrize("ledger", ["sqlite", "postgres"])
+async def test_answer_that_a_proxy_loses_is_refunded_on_its_receipt(start_probe: ProbeFactory, ledger: str) -> None:
+    async def check_call(language: str, reader: str) -> None:
+        probe, lost_receipts = await start_probe(cluster, balance=TOKEN_COUNT), []  # The retry needs the refund.
+        async with serve_lossy_proxy(cluster.router_urls[0], lost_receipts) as url:
+            answer = Answer(probe, language, reader, [url])
+            await answer.verify_text_and_charge()
+        receipts = [await probe.wait_for_settlement(receipt) for receipt in (*lost_receipts, answer.receipt)]
+        amounts = [(receipt["token_count"], receipt["charged"], receipt["refunded"]) for receipt in receipts]
+        assert amounts == [(TOKEN_COUNT, TOKEN_COUNT, TOKEN_COUNT), (TOKEN_COUNT, TOKEN_COUNT, 0)]
+        await probe.verify_balance(TOKEN_COUNT)
+
+    cluster = (await start_probe(worker_count=8, ledger=ledger)).cluster
+    await asyncio.gather(*itertools.starmap(check_call, itertools.product(LANGUAGES, ["completion", "chat"])))
 
 
 async def test_interruption_raises_in_both_sdks(start_probe: ProbeFactory) -> None:

@@ -230,6 +230,9 @@ class ReceiptView(Struct, gc=False):
     charged: int | None = None
     paid_worker_id: str | None = None
     paid_amount: int | None = None
+    refunded: int = 0
+    token_count: int | None = None
+    """None in a history that was recorded without it."""
 
 
 class AssignmentView(Struct, gc=False):

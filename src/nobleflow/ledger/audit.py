@@ -3,10 +3,15 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from nobleflow.ledger.storage import LedgerStorage, Query, Row
-from nobleflow.protocol.ledger import AuditReport
+from nobleflow.ledger.refund_rows import BUDGET_SUBJECT_PREFIX
+from nobleflow.ledger.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
+from nobleflow.ledger.storage import LedgerStorage, Query, Row, build_filtered_query
+from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
+from nobleflow.protocol.ledger import MAX_UNIX_SECONDS, AuditReport
 
 MAX_REPORTED_ACCOUNTS = 100
+_REFUND_PAGE_ROWS = 500
+_RECEIPT_LENGTH = len(encode_receipt(bytes(35)))
 
 # In these two, each value is the stored amount minus the recomputed one.
 _WALLET_DIFFERENCES = f"""
@@ -39,6 +44,18 @@ _OVERDRAWN_WORKERS = f"""
     WHERE paid_out + clawed_back
           > (SELECT coalesce(sum(earned), 0) FROM earnings WHERE worker_id = withdrawals.worker_id)
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+# The id of an operator's refund is the receipt, and that of an automatic one is longer.
+_EXCEEDED_BUDGETS = f"""
+    SELECT wallet_id FROM wallets JOIN (
+        SELECT account_id, sum(amount) AS refunded FROM transfers
+        WHERE kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH} GROUP BY account_id
+    ) AS refunds ON account_id = wallet_id LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || wallet_id
+    WHERE refunded > {BUDGET_ALLOWANCE} + deposited / {DEPOSIT_TO_BUDGET_RATIO} OR refunded > coalesce(next_attempt, 0)
+    ORDER BY wallet_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+_RECEIPT_REFUNDS = f"""
+    SELECT substr(transfer_id, 1, {_RECEIPT_LENGTH}), account_id, sum(amount) FROM transfers
+    WHERE kind = 'receipt_refund' AND transfer_id >= $1 GROUP BY 1, 2 ORDER BY 1, 2"""
+_EXPIRY_TIME = "SELECT max(expired_before) FROM totals"
 _TRANSFER_SUMS = "SELECT kind, sum(amount) FROM transfers GROUP BY kind"
 _SUMS = """
     SELECT * FROM
@@ -51,8 +68,9 @@ _SUMS = """
 
 
 async def audit_ledger(storage: LedgerStorage) -> AuditReport:
-    wallet_rows, worker_rows, overdrawn_rows, transfer_rows, (sums,) = await storage.read_snapshot(
-        *map(Query, (_WALLET_DIFFERENCES, _WORKER_DIFFERENCES, _OVERDRAWN_WORKERS, _TRANSFER_SUMS, _SUMS))
+    queries = _WALLET_DIFFERENCES, _WORKER_DIFFERENCES, _OVERDRAWN_WORKERS, _EXCEEDED_BUDGETS, _TRANSFER_SUMS, _SUMS
+    wallet_rows, worker_rows, overdrawn_rows, budget_rows, transfer_rows, (sums,) = await storage.read_snapshot(
+        *map(Query, queries)
     )
     stored_deposits, retained, wallet_count, balances, reserved, earned, withdrawn, open_count, settled_count = (
         int(value or 0) for value in sums
@@ -65,6 +83,8 @@ async def audit_ledger(storage: LedgerStorage) -> AuditReport:
     violations = _describe_differences("wallet_id", ("deposited", "balance", "reserved", "open_count"), wallet_rows)
     violations += _describe_differences("worker_id", ("earned", "paid_out", "clawed_back"), worker_rows)
     violations += [f"worker_id={worker_id}: more was withdrawn than earned" for (worker_id,) in overdrawn_rows]
+    violations += [f"wallet_id={wallet_id}: the automatic refunds exceed the budget" for (wallet_id,) in budget_rows]
+    violations += (await _list_excess_refunds(storage))[:MAX_REPORTED_ACCOUNTS]
     if stored_deposits != deposits:
         violations.append(f"{stored_deposits=} differs from the sum of {deposits=}")
     if deposits != balances + earnings + revenue + refunds + payouts:
@@ -82,6 +102,26 @@ async def audit_ledger(storage: LedgerStorage) -> AuditReport:
         refunds=refunds,
         payouts=payouts,
     )
+
+
+async def _list_excess_refunds(storage: LedgerStorage) -> list[str]:
+    """Compare each retained receipt's refunds with its charge. A charge never changes, so a later snapshot will do."""
+    (((expired_before,),),) = await storage.read_snapshot(Query(_EXPIRY_TIME))
+    first_receipt = encode_receipt(min(expired_before, MAX_UNIX_SECONDS).to_bytes(4).ljust(35, b"\0"))
+    (refund_rows,) = await storage.read_snapshot(Query(_RECEIPT_REFUNDS, (first_receipt,)))
+    violations = []
+    for index in range(0, len(refund_rows), _REFUND_PAGE_ROWS):
+        page_rows = refund_rows[index : index + _REFUND_PAGE_ROWS]
+        refunds = {(decode_receipt(row[0]), row[1]): int(row[2]) for row in page_rows}
+        selection = "SELECT receipt, wallet_id, charged FROM all_receipts WHERE true"
+        query = build_filtered_query(selection, {"receipt IN": tuple(receipt for receipt, _ in refunds)}, "receipt")
+        receipt_rows, ((expired_before,),) = await storage.read_snapshot(query, Query(_EXPIRY_TIME))
+        charges = {(receipt, wallet_id): charged for receipt, wallet_id, charged in receipt_rows}
+        for (receipt, wallet_id), refunded in refunds.items():
+            charged = charges.get((receipt, wallet_id), 0)
+            if refunded > charged and get_segment_time(receipt) >= expired_before:
+                violations.append(f"receipt={encode_receipt(receipt)}: {refunded=} to {wallet_id=} exceeds {charged=}")
+    return violations
 
 
 def _describe_differences(id_name: str, column_names: Sequence[str], rows: Sequence[Row]) -> list[str]:

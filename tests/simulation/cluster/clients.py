@@ -41,7 +41,7 @@ class Client:
         self.is_connected = True
         request, process = self.request, self._select_process(router)
         response_class = RESPONSE_CLASSES[request.api]
-        if self.receipt is None or (request.api == "chat" and request.has_key):
+        if self.receipt is None or (request.api == "chat" and (request.has_key or request.is_sdk)):
             data = request.encode_creation(retry_count=len(self.responses))
             response = response_class(process, data, handle_update=self._handle_update)
         else:

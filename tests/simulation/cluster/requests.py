@@ -36,11 +36,15 @@ class StreamRequest:
     @property
     def has_key(self):
         """Whether a repeat of the request can find its stream."""
-        return self.is_sdk or self.idempotency_key is not None
+        return self.idempotency_key is not None
+
+    @property
+    def is_keyless_sdk_call(self):
+        return self.is_sdk and not self.has_key
 
     def get_attempt_key_id(self, retry_count):
-        """Without a key each attempt starts a stream, so each gets an API key of its own."""
-        return self.key_id if self.has_key else f"{self.key_id}-{retry_count}"
+        """An attempt that the router cannot relate to its call gets an API key of its own."""
+        return self.key_id if self.has_key or self.is_sdk else f"{self.key_id}-{retry_count}"
 
     def encode_creation(self, retry_count):
         headers = {"Idempotency-Key": self.idempotency_key} if self.idempotency_key else {}

@@ -408,6 +408,8 @@ ILLEGAL_CHANGES = [
     ("unsettled_receipt", lambda h: update(h.wallet, reserved=20, available=0)),
     ("wrong_reservation", lambda h: update(h.receipt, reserved=10)),
     ("wrong_charge", lambda h: h.settle(16, "new", 6)),
+    ("wrong_charge", lambda h: setattr(h.receipt, "token_count", 9)),
+    ("wrong_refund", lambda h: setattr(h.receipt, "refunded", 10)),
     ("charge_without_reader", lambda h: h.abandon(10, "stop")),
     ("charge_without_reader", lambda h: (h.abandon(9), update(h.new_job, emit_times=EMIT_TIMES))),
     ("wrong_wallet_balance", lambda h: update(h.wallet, balance=10, available=10)),

@@ -72,6 +72,10 @@ def _check_receipt(stream: StreamHistory, view: ReceiptView, expected: Settlemen
         stream.report("wrong_reservation", f"reserved={view.reserved}, but {max_tokens=}")
     if view.charged != expected.charge or expected.charge > max_tokens:
         stream.report("wrong_charge", f"charged={view.charged} for token_count={expected.charge} with {max_tokens=}")
+    if view.token_count not in (None, expected.charge):
+        stream.report("wrong_charge", f"the receipt has token_count={view.token_count}, expected {expected.charge}")
+    if view.refunded:
+        stream.report("wrong_refund", f"refunded={view.refunded}, but the client got the receipt and made no SDK retry")
     if (view.paid_amount or 0) != expected.payment or (expected.payment and view.paid_worker_id != expected.worker_id):
         stream.report(
             "wrong_payment",

@@ -39,6 +39,7 @@ RULE_PROMISES = {
     "unsettled_receipt": 3,
     "wrong_reservation": 3,
     "wrong_charge": 3,
+    "wrong_refund": 3,
     "charge_without_reader": 3,
     "wrong_wallet_balance": 3,
     "overdrawn_wallet": 3,
