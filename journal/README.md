@@ -47,7 +47,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [New disks](new-disks.md) | Keeping wiped members from forming a quorum |
 | [Graceful exits](graceful-exits.md) | When a router may exit without stranding a segment |
 | [Fences from the ledger](ledger-fences.md) | Stopping copies of a segment that has ended elsewhere |
-| [Erasure recovery](erasure-recovery.md) | Deletions that survive absent holders and old disks |
+| [Erasure recovery](erasure-recovery.md) | The earlier rules by which holders guessed whether they had missed a deletion |
+| [Deletion lookups](deletion-lookups.md) | Asking the ledger before each read of a settled stream |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |
 | [Storage](journal-storage.md) | One log per process, compared with embedded stores |
 
@@ -58,6 +59,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [Wrong clocks](ledger-clocks.md) | Expiry by running time, and receipts dated by the ledger |
 | [Final refusals](ledger-final-refusals.md) | Fencing the copies that a paused service holds |
 | [Schema 2](ledger-schema-2.md) | Refunds, payouts and reports without slowing settlements |
+| [Revocation confirmation](revocation-confirmation.md) | Pay decided by END alone, and a revocation that succeeds only once every router has it |
 | [Credential lifetimes](credential-lifetimes.md) | Ending what a revoked key or retired secret started, and the ledger's own secret |
 | [Failover time](ledger-failover-time.md) | Failing over sooner than Patroni's 20 s lease |
 | [Start gate](ledger-failover-start-gate.md) | Ledger nodes with old or empty disks |

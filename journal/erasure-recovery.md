@@ -1,5 +1,7 @@
 # Deletions: when a copy may be served
 
+These were the rules of 0.4.0. [Deletion lookups](deletion-lookups.md) replaced them.
+
 ## Problem
 Two of a segment's three holders store a deletion, and announce it every 2 s. A replacement member served the response until
 that announcement ([journal-5](bugs/journal-5-replacement-serves-deleted-response.md)). An empty disk and a returning router

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import signal
 
 from audit.scenarios.testbed import ROUTER_URLS, WORKER_URLS, Testbed, build_body, build_headers, is_complete
 
@@ -45,6 +46,22 @@ async def check_key_revocation(testbed: Testbed) -> None:
         is_complete(kept, 300) and charged < 600 and not reserved,
         charged=charged,
     )
+
+
+async def check_revocation_waits_for_every_router(testbed: Testbed) -> None:
+    api_key = await testbed.create_wallet("user")
+    command = "key", "revoke", "user", "first", "--force"
+    testbed.send_signal("router-2", signal.SIGSTOP)
+    exit_code, output = await testbed.run_cli(*command)
+    is_named = "router-2" in output and "router-1" not in output
+    testbed.expect("the command fails, and names the paused router", exit_code == 4 and is_named, output=output)
+    testbed.send_signal("router-2", signal.SIGCONT)
+    await testbed.wait_for_health()
+    exit_code, output = await testbed.run_cli(*command)
+    testbed.expect("its repetition succeeds", exit_code == 0, output=output)
+    for url in ROUTER_URLS:
+        async with testbed.session.get(f"{url}/v1/models", headers=build_headers(api_key)) as response:
+            testbed.expect("the key then gets 401 at once", response.status == 401, status=response.status)
 
 
 async def check_retired_signing_secret(testbed: Testbed) -> None:

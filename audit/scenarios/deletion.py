@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import re
+import signal
 
 from audit.cluster import REPOSITORY
 from audit.commands import NOBLEFLOW, run_command
@@ -59,6 +60,36 @@ async def check_router_returns_after_retention(testbed: ClusterTestbed) -> None:
     await asyncio.sleep(4)
     statuses = [(await testbed.send_request(node, "GET", path, api_key))[0] for node in testbed.routers * 3]
     testbed.expect("no router serves the deleted response", {*statuses} <= {404, 410}, statuses=statuses)
+
+
+async def check_absent_router_asks_the_ledger(testbed: ClusterTestbed) -> None:
+    """Of the routers that run afterwards, none was there when the deletion succeeded."""
+    api_key = await testbed.start_service(3)
+    (first, second, absent), ledger = testbed.routers, testbed.cluster.ledgers[0]
+    url, body = f"{testbed.get_url(first)}/v1/responses", build_responses_body(16)
+    paths = [f"/v1/responses/{(await testbed.post_json(url, api_key, body))[1]['id']}" for _ in range(2)]
+    await testbed.wait_for_charge("user")
+    await asyncio.sleep(3)
+
+    async def read_statuses() -> list[int]:
+        return [(await testbed.send_request(absent, "GET", path, api_key))[0] for path in paths]
+
+    absent.send_signal(signal.SIGSTOP)
+    status, _ = await testbed.send_request(first, "DELETE", paths[0], api_key)
+    testbed.expect("the deletion succeeds", status == 200, status=status)
+    await asyncio.gather(first.kill(), second.kill())
+    ledger.send_signal(signal.SIGSTOP)
+    absent.send_signal(signal.SIGCONT)
+    statuses = await read_statuses()
+    testbed.expect("nothing is served without the ledger", statuses in ([503, 503], [404, 503]), statuses=statuses)
+    ledger.send_signal(signal.SIGCONT)
+
+    async def is_only_the_kept_one_served() -> bool:
+        statuses = await read_statuses()
+        testbed.expect("the deleted response is never served", statuses[0] != 200, statuses=statuses)
+        return statuses == [404, 200]
+
+    testbed.expect("with the ledger, the other one is", await wait_until(is_only_the_kept_one_served, 30))
 
 
 async def check_only_the_owner_deletes(testbed: Testbed) -> None:

@@ -1,6 +1,6 @@
 # fences-1: after a `drain`, one stopped router made DELETE fail
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to fences and deletions (a model).
 
@@ -39,5 +39,8 @@ deletions could bound that time, which was not built. If they do not, no rule pr
 A and D receive the same messages in runs 1 and 3, so they confirm. B and C receive the same in runs 2 and 3, so they serve.
 With only B drained, run 1 is the original bug.
 
-Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_fences_1_holder_that_is_drained_beyond_a_partition_serves_no_deleted_stream`.
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. The rule is now that [every read of a settled stream asks the ledger](../deletion-lookups.md), which gives up reads during its outage.
+
+**Tests.** `test_holder_beyond_a_partition_serves_no_deleted_stream_although_its_peer_counts_as_retired`, and on real processes
+`test_holders_beyond_a_partition_serve_nothing_although_one_counts_as_retired`.

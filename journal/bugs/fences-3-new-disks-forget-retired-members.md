@@ -1,6 +1,6 @@
 # fences-3: a healthy cluster refused DELETE after it forgot two drained members
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to fences and deletions (a model).
 
@@ -29,5 +29,8 @@ know nothing of it, and the proof of fences-1 applies. If one of them saw the dr
 and require the ledger until every holder has heard of it. That needs another field in the catalog and in `ErasureReply`,
 and was not built.
 
-Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_fences_3_holder_that_returned_after_its_drain_serves_no_deleted_stream`.
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. The rule is now that [every read of a settled stream asks the ledger](../deletion-lookups.md), which gives up reads during its outage.
+
+**Tests.** `test_holder_beyond_a_partition_serves_no_deleted_stream_although_its_peer_counts_as_retired`, and on real processes
+`test_holders_beyond_a_partition_serve_nothing_although_one_counts_as_retired`.

@@ -1,6 +1,6 @@
 # history-8: a revoked worker was paid if the ledger's date was set back
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the clients' record (a model).
 
@@ -28,3 +28,9 @@ date to count a downtime, and would then carry its error to streams that end lat
 ledger's service all restart between the end and the settlement. They also decide within the interval, whose width is the
 ledger's latency plus 0.2% of the time without a response. The expected failure
 `test_history_8_ended_stream_is_paid_after_a_full_restart_with_an_earlier_date` shows the first case.
+
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. The rule is now that [END alone decides the pay](../revocation-confirmation.md), and the clock readings are deleted.
+
+**Tests.** `test_worker_is_paid_unless_the_leader_knew_of_its_revocation_at_the_end`, and on real processes
+`test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date`, with and without a restart of the routers and a second one of the ledger.

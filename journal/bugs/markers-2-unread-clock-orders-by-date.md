@@ -1,6 +1,6 @@
 # markers-2: a step of the date changed the pay although no router had restarted
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to the ledger (a model).
 
@@ -17,3 +17,9 @@ compared.
 has a reading of the clock that the routers read.
 
 **Cost.** None.
+
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. The rule is now that [END alone decides the pay](../revocation-confirmation.md), and the clock readings are deleted.
+
+**Tests.** `test_worker_is_paid_unless_the_leader_knew_of_its_revocation_at_the_end`, and on real processes
+`test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date`, with and without a restart of the routers and a second one of the ledger.

@@ -1,6 +1,6 @@
 # members-3: a drained holder made reads depend on the ledger
 
-Status: open
+Status: fixed
 
 ## Found
 members-3, by an independent tester of membership changes and deletions (a model).
@@ -46,5 +46,8 @@ a restart of all routers during an outage, with at most one drained. There they 
 
 That proof does not cover [two old disks with a running ledger](reads-4-two-old-disks.md).
 
-Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_members_3_deletion_outlives_a_retirement_and_an_old_disk_without_the_ledger`.
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. The rule is now that [every read of a settled stream asks the ledger](../deletion-lookups.md), which gives up reads during its outage.
+
+**Tests.** `test_deletion_outlives_a_retirement_and_an_old_disk_without_the_ledger`, `test_deletion_outlives_old_disks_on_all_holders`, and on real
+processes `test_deletion_holds_without_the_ledger_although_no_running_router_has_stored_it`.

@@ -1,6 +1,6 @@
 # operations-3: one router that missed a signing rotation made the whole fleet exit
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of operations (a model).
 
@@ -42,5 +42,8 @@ rotation: the files are the same. Only a separate confirmation by the operator c
 **Cost.** Up to six small peer calls a second for each process; not measured. `promote` and `retire` take effect on the nearest routers of one that has them. `status` exits with 4 while a new file is being copied.
 A permanent retirement needs the ledger, and an earlier file cannot undo it.
 
-The expected failure in `tests/known_issues/test_operator_issues.py` shows what remains:
-`test_operations_3_two_routers_that_missed_a_rotation_refuse_the_retired_secret`.
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. Routers that are cut off together still cannot know of a revocation, but it now
+[succeeds only once every router has confirmed it](../revocation-confirmation.md), and otherwise names them. The record in the ledger is the default of `retire`.
+
+**Test.** On real processes, `test_signing_secret_is_not_retired_while_two_routers_that_missed_the_rotation_are_cut_off`.

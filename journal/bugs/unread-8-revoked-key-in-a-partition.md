@@ -1,6 +1,6 @@
 # unread-8: routers that are cut off together accept a revoked key
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of a recorded load under faults (a model).
 
@@ -20,3 +20,9 @@ confirmed. That has not been built.
 **Cost.** None.
 
 **What remains.** Until the partition heals, the key reads and resumes its wallet's streams on that side.
+
+## Closed in 0.5.0
+The text above describes 0.4.0, whose expected failure is gone. Routers that are cut off together still cannot know of a revocation, but it now
+[succeeds only once every router has confirmed it](../revocation-confirmation.md), and otherwise names them.
+
+**Test.** On real processes, `test_key_revocation_fails_while_two_routers_are_beyond_a_partition`.

@@ -153,7 +153,7 @@ async def test_erasure_commands_repeat_each_request_after_a_503(start_probe: Pro
     assert methods == ["GET", "GET", "DELETE", "DELETE"]
 
 
-async def test_drain_of_forgotten_routers_lets_their_responses_be_deleted(start_probe: ProbeFactory) -> None:
+async def test_response_of_two_forgotten_routers_is_deleted_and_they_can_be_drained(start_probe: ProbeFactory) -> None:
     probe = await start_probe(worker_count=1, router_options={"member_retention_seconds": 5})
     cluster = probe.cluster
     stream = await probe.start_stream(ENDLESS, router=cluster.routers[0])
@@ -172,14 +172,11 @@ async def test_drain_of_forgotten_routers_lets_their_responses_be_deleted(start_
     await probe.cancel_stream(stream)
 
     async with openai.AsyncOpenAI(base_url=f"{cluster.routers[0].url}/v1", api_key=probe.wallet.api_key) as client:
-        with pytest.raises(openai.InternalServerError):
-            await client.responses.delete(stream.receipt)
-        for router_id in ("router-1", "router-2"):
-            await run_json_command(cluster, "drain", router_id, "--force")
-        with contextlib.suppress(openai.NotFoundError):
-            await client.responses.delete(stream.receipt)
+        await client.responses.delete(stream.receipt)
         with pytest.raises(openai.NotFoundError):
             await client.responses.retrieve(stream.receipt)
+    for router_id in ("router-1", "router-2"):
+        await run_json_command(cluster, "drain", router_id, "--force")
 
 
 @pytest.mark.parametrize("header", ["X-Stainless-Retry-Count", "Nobleflow-Attempt"])

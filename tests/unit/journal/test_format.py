@@ -128,7 +128,6 @@ def sample_messages() -> list[bytes]:
     for index in range(200):
         cluster.commit_entry(segment_id, b"entry %d" % index)
     leader.journal.delete_archive_item(segment_id, 0)
-    leader.journal.confirm_deletion(segment_id, 0, lambda: None)
     old_disk = second.disk.copy()
     superseded_query = TermQuery(*first.journal._replicas[segment_id].get_envelope())
     first.restart(MemoryDisk())
