@@ -29,6 +29,7 @@ import psutil
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.postgres_mirror import repeat_in_mirror
 from nobleflow.ledger.state import PARTITION_SECONDS
 from nobleflow.localcluster import PortAllocator
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
@@ -169,7 +170,8 @@ async def preload_database(client: LedgerClient, dsn: str, wallet_count: int, re
             )
         )
         age_partitions = f"UPDATE partitions SET written_at = least(0, partition_time + {PARTITION_SECONDS - now})"
-        for sql in (APPLY_PRELOADED_RECEIPTS, age_partitions, "VACUUM ANALYZE", "CHECKPOINT"):
+        await pool.execute("INSERT INTO mirror.receipts SELECT * FROM receipts WHERE state = 'settled'")
+        for sql in (*map(repeat_in_mirror, (APPLY_PRELOADED_RECEIPTS, age_partitions)), "VACUUM ANALYZE", "CHECKPOINT"):
             await pool.execute(sql)
         byte_count = await pool.fetchval("SELECT sum(pg_total_relation_size(relid)) FROM pg_partition_tree('receipts')")
     print(f"stored {receipt_count:,} receipts, {byte_count / receipt_count:.0f} bytes each")

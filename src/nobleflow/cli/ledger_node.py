@@ -131,7 +131,7 @@ def _describe_node(member: Member, status: NodeStatus | None) -> dict[str, objec
         "address": member.service_address,
         "role": status.role if status else "unreachable",
         "pending_rotations": status and status.pending_rotation_count,
-        "waiting_reason": status and status.describe_problem(),
+        "waiting_reason": status and (status.waiting_reason or status.find_fault()),
     }
 
 

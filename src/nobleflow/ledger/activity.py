@@ -14,12 +14,15 @@ REPORT_INTERVAL_SECONDS = 0.25
 class ServiceActivity(Struct):
     is_active: bool = False
     is_migrating: bool = False
+    """Also during a repair."""
     commit_count: int = 0
     """Batches that were committed for clients. Each router sends four heartbeats per second."""
     refused_request_count: int = 0
     """A client asks a standby's service only while it gets no response from the primary's."""
     failure_count: int = 0
     """Times that a failed batch made the service inactive."""
+    has_damaged_page: bool = False
+    """Whether the service has repaired a table, or has found damage that it cannot repair."""
 
 
 async def report_activity(descriptor: int, get_activity: Callable[[], ServiceActivity]) -> None:

@@ -57,6 +57,7 @@ class Scanner:
                     case ListSelfDealing():
                         return await list_self_dealing(self._storage, operation)
                     case Audit():
+                        await self._storage.compare_copies()
                         return await audit_ledger(self._storage)
         except TimeoutError:
             return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")

@@ -17,10 +17,11 @@ import msgspec
 from nobleflow.ledger.activity import ServiceActivity, report_activity
 from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.clocks import read_process_clock
+from nobleflow.ledger.comparison import compare_copies_periodically
 from nobleflow.ledger.expiry_rules import compute_receipt_time
 from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention, merge_old_partitions
 from nobleflow.ledger.scans import Scanner
-from nobleflow.ledger.storage import LedgerStorage, StandbyError, StorageUnavailableError
+from nobleflow.ledger.storage import DamageError, LedgerStorage, StandbyError, StorageUnavailableError
 from nobleflow.ledger.writer_process import WriterProcess
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.link import Link, LinkOptions, serve_links
@@ -117,7 +118,12 @@ class LedgerService:
     def get_activity(self) -> ServiceActivity:
         is_migrating = self._opening_since is not None and time.monotonic() - self._opening_since > MAX_CONNECT_SECONDS
         return ServiceActivity(
-            self._is_active, is_migrating, self._commit_count, self._refused_request_count, self._failure_count
+            is_active=self._is_active,
+            is_migrating=is_migrating,
+            commit_count=self._commit_count,
+            refused_request_count=self._refused_request_count,
+            failure_count=self._failure_count,
+            has_damaged_page=self._storage.damage.is_confirmed,
         )
 
     def accept_link(self, link: Link) -> "_Session":
@@ -167,12 +173,16 @@ class LedgerService:
 
     async def run(self) -> None:
         """Commit requests while the database accepts writes, and answer "not active" otherwise."""
-        with run_background_tasks([self._merge_partitions]):
+        with run_background_tasks([self._merge_partitions, self._compare_copies]):
             await self._serve_requests()
 
     async def _merge_partitions(self) -> None:
         await self._has_been_active.wait()
         await merge_old_partitions(self._storage)
+
+    async def _compare_copies(self) -> None:
+        await self._has_been_active.wait()
+        await compare_copies_periodically(self._storage)
 
     async def _serve_requests(self) -> None:
         logged_reason = None
@@ -183,6 +193,8 @@ class LedgerService:
                 logger.info("ledger service active")
                 await self._run_while_active()
             except StorageUnavailableError as error:
+                if isinstance(error, DamageError):
+                    self._storage.damage.suspects |= error.suspects  # It may be that of a writer process.
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     logger.warning("ledger service not active", extra={"reason": logged_reason})

@@ -1,6 +1,8 @@
 """The interface of a database, and the schema migrations of each adapter."""
 
-from collections.abc import Callable, Sequence
+import asyncio
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, field
 from importlib import resources
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -38,7 +40,7 @@ UPDATE_WRITER = "ON CONFLICT (writer_id) DO UPDATE SET commit_count = excluded.c
 RECENT_PARTITIONS = f"partitions WHERE written_at > (SELECT max(running_seconds) FROM totals) - {KEY_RETENTION_SECONDS}"
 MAX_LIST_DELAY_SECONDS = 120
 """From a segment's time to the `list_time` of its receipts in `all_receipts`. A segment accepts streams for 60 s."""
-TRANSFERS_TARGET = "transfers (account_id, kind, transfer_id, amount)"
+TRANSFER_COLUMNS = "account_id, kind, transfer_id, amount"
 ARCHIVE_STATEMENTS = (
     """INSERT INTO archived_charges SELECT wallet_id, sum(charged) FROM all_receipts
        WHERE receipt >= $1 AND receipt < $2 AND charged > 0 GROUP BY wallet_id
@@ -58,6 +60,15 @@ class StandbyError(StorageUnavailableError):
     """The database is up, but it is not the primary."""
 
 
+class DamageError(StorageUnavailableError):
+    """The two copies of a row differ, or the database reported a damaged page. Nothing was committed."""
+
+    def __init__(self, message: str, suspects: Collection[str] = ()) -> None:
+        """`suspects` are the storage's names for what may be damaged, such as those of tables or indexes."""
+        super().__init__(message)
+        self.suspects = set(suspects)
+
+
 class ConstraintError(Exception):
     """The database refused a row that the rules wrote, and the transaction was rolled back."""
 
@@ -68,11 +79,23 @@ class Query(NamedTuple):
     parameters: tuple[object, ...] = ()
 
 
+@dataclass(slots=True)
+class DamageRecord:
+    suspects: set[str] = field(default_factory=set)
+    """Those of each DamageError since the last repair. The storage's next `open` repairs them."""
+    needs_comparison: asyncio.Event = field(default_factory=asyncio.Event)
+    """Set after an error that names no table."""
+    is_confirmed: bool = False
+    """Whether this process has repaired damage, or has found some that it cannot repair."""
+
+
 class LedgerStorage(Protocol):
     """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
 
+    damage: DamageRecord
+
     async def open(self) -> None:
-        """Connect and migrate. Call it again after an error of `run_transaction`."""
+        """Connect, migrate and repair. Call it again after an error of `run_transaction`."""
 
     async def run_transaction(
         self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
@@ -85,13 +108,19 @@ class LedgerStorage(Protocol):
         """
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
-        """Return the rows of each query, all from one snapshot, without blocking `run_transaction`."""
+        """Return the rows of each query, all from one snapshot, without blocking `run_transaction`.
+
+        Each query runs on both copies, so its set of rows must not depend on the query plan.
+        """
 
     async def delete_partition(self, partition_time: int) -> None:
         """Replace the exported receipts of a partition by their sums. A partial deletion sets `is_exported`."""
 
     async def merge_partitions(self) -> None:
         """Bound the number of tables, without changing any answer. It needs a migrated database, but no open one."""
+
+    async def compare_copies(self) -> None:
+        """Read both copies of every table and index. On a difference, close the storage and raise DamageError."""
 
     def close(self) -> None: ...
 
@@ -108,7 +137,7 @@ def build_filtered_query(selection: str, filters: dict[str, object], order: str,
     return Query(f"{selection} ORDER BY {order}{'' if limit is None else f' LIMIT {limit:d}'}", tuple(parameters))
 
 
-def build_delete_generations_statement(partition_time: int) -> str:
+def build_delete_fences_statement(partition_time: int) -> str:
     """Delete generations and retries, also of earlier hours, because an hour without a receipt has no partition.
 
     The generations stay while an earlier partition remains, whose open reservations need them.

@@ -14,7 +14,7 @@ from typing import NoReturn
 import msgspec
 
 from nobleflow.ledger.postgres import CONNECT_TIMEOUT_SECONDS, TRANSACTION_TIMEOUT_SECONDS, PostgresStorage
-from nobleflow.ledger.storage import StorageUnavailableError
+from nobleflow.ledger.storage import DamageError, StorageUnavailableError
 from nobleflow.ledger.transactions import Commit, LocalWriter
 from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.forking import fork_child
@@ -28,11 +28,18 @@ _HEADER_BYTES = 4
 _RESPONSE_TIMEOUT_SECONDS = 2 * (CONNECT_TIMEOUT_SECONDS + TRANSACTION_TIMEOUT_SECONDS)
 """More than the sum of the child's timeouts, so only a stopped child exceeds it."""
 
+
+class _Failure(msgspec.Struct):
+    """A StorageUnavailableError, or a DamageError if it has `suspects`."""
+
+    message: str
+    suspects: set[str] | None = None
+
+
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_transaction = msgspec.msgpack.Decoder(tuple[list[TransactionOperation], list[int], bool] | None).decode
 """None is a ping."""
-_decode_outcome = msgspec.msgpack.Decoder(Commit | str).decode
-"""A string is the message of a StorageUnavailableError."""
+_decode_outcome = msgspec.msgpack.Decoder(Commit | _Failure).decode
 
 
 class WriterProcess:
@@ -50,10 +57,12 @@ class WriterProcess:
     async def commit_transaction(self, operations: list[TransactionOperation], shards: Sequence[int]) -> Commit:
         """Raise ChildProcessError if the child has exited or stopped. The writer is unusable after a cancellation."""
         needs_connection, self._needs_connection = self._needs_connection, False
-        outcome: Commit | str = _decode_outcome(await self._call_child((operations, list(shards), needs_connection)))
-        if isinstance(outcome, str):
-            raise StorageUnavailableError(outcome)
-        return outcome
+        outcome: Commit | _Failure = _decode_outcome(await self._call_child((operations, [*shards], needs_connection)))
+        if isinstance(outcome, Commit):
+            return outcome
+        if outcome.suspects is None:
+            raise StorageUnavailableError(outcome.message)
+        raise DamageError(outcome.message, outcome.suspects)
 
     async def monitor_child(self) -> NoReturn:
         """Raise ChildProcessError when the child exits or stops, even if no batch needs it."""
@@ -105,13 +114,16 @@ async def _serve_transactions(storage: PostgresStorage, channel: socket.socket) 
             await _send_message(channel, None)
             continue
         operations, shards, needs_connection = transaction
-        outcome: Commit | str
+        outcome: Commit | _Failure
         try:
             if needs_connection:
                 await writer.open()
             outcome = await writer.commit_transaction(operations, shards)
+        except DamageError as error:
+            storage.damage.suspects.clear()  # The service repairs them, because that may outlast the response timeout.
+            outcome = _Failure(str(error), error.suspects)
         except StorageUnavailableError as error:
-            outcome = str(error)
+            outcome = _Failure(str(error))
         await _send_message(channel, outcome)
 
 

@@ -15,10 +15,11 @@ import asyncpg
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.postgres import PostgresStorage
+from nobleflow.ledger.postgres_mirror import repeat_in_mirror
 from nobleflow.ledger.retention import RetentionPolicy
 from nobleflow.ledger.service import serve_ledger
-from nobleflow.ledger.sqlite import DATABASE_FILE_NAME, SqliteStorage
-from nobleflow.ledger.storage import LedgerStorage
+from nobleflow.ledger.sqlite import DATABASE_FILE_NAME, FILE_NAMES, SqliteStorage
+from nobleflow.ledger.storage import LedgerStorage, read_migrations
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
@@ -51,8 +52,29 @@ class Database:
         finally:
             await connection.close()
 
+    async def change_rows(self, sql: str) -> None:
+        """Run `sql` on both copies, as a defect of the service would."""
+        if self.dsn is None:
+            for name in FILE_NAMES:
+                with contextlib.closing(sqlite3.connect(self.directory / name)) as connection, connection:
+                    connection.execute(sql)
+        else:
+            await self.run_sql(f"DO $rows$ BEGIN {repeat_in_mirror(sql)}; END $rows$")
+
+    async def create_schema(self, version: int) -> None:
+        """Create the empty tables of a schema that has only one copy of each row."""
+        scripts = ";".join(script for _, script in read_migrations("postgres" if self.dsn else "sqlite", 0)[:version])
+        if self.dsn is None:
+            with contextlib.closing(sqlite3.connect(self.directory / DATABASE_FILE_NAME)) as connection:
+                connection.executescript(f"{scripts}; PRAGMA user_version = {version}")
+            return
+        async with asyncpg.create_pool(self.dsn, min_size=1) as pool:
+            await pool.execute(
+                f"CREATE TABLE schema_versions AS SELECT {version} AS version, now() AS applied_at; {scripts}"
+            )
+
     async def advance_running_time(self, seconds: int) -> None:
-        await self.run_sql(f"UPDATE totals SET running_seconds = running_seconds + {seconds}{self._version_update}")
+        await self.change_rows(f"UPDATE totals SET running_seconds = running_seconds + {seconds}{self._version_update}")
 
     @property
     def _version_update(self) -> str:

@@ -138,7 +138,7 @@ async def test_commands_report_errors_with_their_exit_codes(tls_ledger, tmp_path
     await run_command("volunteer revoke laptop", 1)
     assert (await client.execute(ListRevocations())).worker_ids == []
 
-    await Database(tmp_path).run_sql("UPDATE wallets SET balance = 99")
+    await Database(tmp_path).change_rows("UPDATE wallets SET balance = 99")
     assert "balance differs by -1" in await run_command("ledger audit", 4)
 
 

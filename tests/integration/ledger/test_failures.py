@@ -280,11 +280,11 @@ async def test_terminated_database_connections_lose_and_double_nothing(database,
 async def test_settlement_that_the_database_refuses_is_repeated_after_the_repair(ledger, database, monkeypatch, caplog):
     monkeypatch.setattr("nobleflow.ledger.client.REFUSAL_RETRY_SECONDS", 0.05)
     await ledger.execute(reserve := build_reserve(10))
-    await database.run_sql("UPDATE wallets SET reserved = 0")
+    await database.change_rows("UPDATE wallets SET reserved = 0")
     results = []
     ledger.settle(Settle(reserve.receipt, 5, None, 0), results.append)
     await wait_until(lambda: "ledger refused an operation" in caplog.text)
-    await database.run_sql("UPDATE wallets SET reserved = 10")
+    await database.change_rows("UPDATE wallets SET reserved = 10")
     assert [result.status for result in await wait_until(lambda: results)] == ["settled"]
 
 

@@ -63,6 +63,7 @@ async def test_ledger_of_schema_3_with_more_tables_than_locks_serves_again(tmp_p
             assert (await ledger.execute(build_reserve(idempotency_key="key"))).status == "reserved"
             await wait_until(are_tables_merged, 120, interval_seconds=0.2)
             assert (await ledger.execute(Audit())).violations == []
+            assert (await ledger.execute(build_reserve(idempotency_key="later"))).status == "reserved"
         assert connection.is_closed(), "a service of schema 3 must not go on"
 
 

@@ -1,10 +1,8 @@
 """A database of schema 1 opens whole."""
 
 import time
-from contextlib import closing
 
 from nobleflow.ledger.state import get_partition_range, get_partition_time
-from nobleflow.ledger.storage import read_migrations
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
     Audit,
@@ -19,17 +17,8 @@ from nobleflow.protocol.ledger import (
 from tests.integration.ledger.support import build_reserve, create_segment_id, run_ledger
 
 
-async def create_schema_1(database, monkeypatch):
-    def read_first_migration(dialect, current_version):
-        return read_migrations(dialect, 0)[current_version:1]
-
-    with closing(database.create_storage()) as storage, monkeypatch.context() as patch:
-        patch.setattr(f"{type(storage).__module__}.read_migrations", read_first_migration)
-        await storage.open()
-
-
-async def test_deposits_receipts_and_earnings_of_schema_1_keep_their_meaning(database, allocate_port, monkeypatch):
-    await create_schema_1(database, monkeypatch)
+async def test_deposits_receipts_and_earnings_of_schema_1_keep_their_meaning(database, allocate_port):
+    await database.create_schema(1)
     segment_id = create_segment_id()
     settled, unsettled = (build_reserve(segment_id=segment_id).receipt for _ in range(2))
     segment_time = get_segment_time(segment_id)

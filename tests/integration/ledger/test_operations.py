@@ -295,7 +295,7 @@ async def test_audit_reports_altered_rows(ledger, database, sql, expected):
     reserve = build_reserve()
     await ledger.execute(reserve)
     await ledger.execute(Settle(reserve.receipt, 5, "worker", 3))
-    await database.run_sql(sql)
+    await database.change_rows(sql)
     assert (await ledger.execute(Audit())).violations[0].startswith(expected)
 
 
@@ -303,7 +303,7 @@ async def test_constraint_stops_only_the_operation_on_a_damaged_wallet(ledger, d
     await ledger.create_wallets(["bob"], 100)
     reserve = build_reserve(50)
     await ledger.execute(reserve)
-    await database.run_sql("UPDATE wallets SET balance = 1, reserved = 0 WHERE wallet_id = 'alice'")
+    await database.change_rows("UPDATE wallets SET balance = 1, reserved = 0 WHERE wallet_id = 'alice'")
 
     operations = [build_reserve(wallet_id="bob"), Settle(reserve.receipt, 50, None, 0), Deposit("bob", "payment", 1)]
     _, error, _ = await asyncio.gather(*map(ledger.execute, operations), return_exceptions=True)

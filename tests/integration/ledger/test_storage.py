@@ -150,13 +150,18 @@ async def test_two_services_on_one_database_never_overdraw_or_charge_twice(ledge
 
 async def test_migrations_upgrade_once_and_an_older_release_refuses_the_result(ledger, database, monkeypatch):
     def read_later_migrations(dialect, current_version):
-        return [(999, "CREATE TABLE added (value integer); INSERT INTO added VALUES (1)")] * (current_version < 999)
+        script = "CREATE TABLE added (value integer PRIMARY KEY); INSERT INTO added VALUES (1)"
+        return [(999, script)] * (current_version < 999)
 
     adapter = database.create_storage()
     with monkeypatch.context() as patch:
-        patch.setattr(f"{type(adapter).__module__}.read_migrations", read_later_migrations)
+        for module in ("postgres_migrations", "sqlite_copies", "sqlite_mirror"):
+            patch.setattr(f"nobleflow.ledger.{module}.read_migrations", read_later_migrations)
         await adapter.open()
         await adapter.open()
+    assert list(map(tuple, *await adapter.read_snapshot(storage.Query("SELECT * FROM added")))) == [(1,)], (
+        "in both copies"
+    )
     assert await database.run_sql("SELECT value, balance FROM added, wallets") == [(1, 100)]
     with pytest.raises(ConfigError, match="schema version 999"):
         await adapter.open()
@@ -286,7 +291,7 @@ async def test_first_configuration_of_the_highest_generation_is_final(ledger):
 
 async def test_generation_of_schema_5_gets_its_configuration_from_a_member(ledger, database):
     segment_id = create_segment_id()
-    await database.run_sql(f"INSERT INTO fences VALUES ('generation:{segment_id.hex()}', 2)")
+    await database.change_rows(f"INSERT INTO fences VALUES ('generation:{segment_id.hex()}', 2)")
 
     assert await ledger.execute(RecordGeneration(segment_id, 1, b"former")) == SegmentRecord(2)
     assert await ledger.execute(RecordGeneration(segment_id, 2, b"present")) == SegmentRecord(2, b"present")

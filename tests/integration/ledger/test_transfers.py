@@ -114,7 +114,7 @@ async def test_audit_names_an_edited_transfer(ledger, database, sql, expected_vi
     await settle_stream(ledger, 40, "worker")
     await ledger.execute(Refund("alice", "refund", 25))
     await ledger.execute(WithdrawEarnings("payout", "worker", "payout", 30))
-    await database.run_sql(sql)
+    await database.change_rows(sql)
     assert expected_violation in "\n".join((await ledger.execute(Audit())).violations)
 
 

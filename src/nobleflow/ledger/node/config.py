@@ -110,6 +110,11 @@ class NodeConfig:
         return self.server_directory / SINGLE_COPY_FILE_NAME
 
     @property
+    def damage_file(self) -> Path:
+        """It exists if the database has had a damaged page. It is outside that database, so no clone copies it."""
+        return self.server_directory / "has-damaged-page"
+
+    @property
     def etcd_directory(self) -> Path:
         return self.server_directory / "etcd"
 

@@ -15,7 +15,7 @@ import aiohttp
 from nobleflow.ledger.node.binaries import prepare_server_directory
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import NodeConfig
-from nobleflow.ledger.node.damaged_pages import demote_damaged_primary
+from nobleflow.ledger.node.damaged_pages import demote_damaged_primary, load_damage_mark
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
 from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
@@ -92,6 +92,7 @@ class Attempt:
         config.server_directory.mkdir(mode=0o700, exist_ok=True)
         shutil.rmtree(config.etcd_directory, ignore_errors=True)
         shutil.rmtree(config.staging_directory, ignore_errors=True)
+        self._status.has_damaged_page = load_damage_mark(config)
         self._tls = write_certificates(config.tls_directory, rotation.get_ledger_secrets(), config.member.host)
         self._patroni_file = write_server_configuration(config, self._tls)
         self._service = ServiceProcess(config, self._tls, self._status)
