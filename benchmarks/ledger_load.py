@@ -45,6 +45,21 @@ async def wait_until_fully_replicated(cluster: LocalCluster) -> list[LedgerNode]
     return sorted(cluster.ledger_nodes, key=lambda node: statuses[node.node_id].role != "primary")
 
 
+async def replace_damaged_database(cluster: LocalCluster, node: LedgerNode) -> None:
+    """Follow the runbook: once `node` is marked and the other two are healthy, move its database away."""
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while True:
+            statuses = await fetch_node_statuses(cluster)
+            status = statuses.pop(node.node_id, None)
+            healthy_roles = sorted(other.role for other in statuses.values() if not other.find_fault())
+            if status and status.has_damaged_page and healthy_roles == ["primary", "synchronous_standby"]:
+                break
+            await asyncio.sleep(0.2)
+    await cluster.kill([node])
+    (node.data_directory / "servers/postgres").rename(node.data_directory / "damaged")
+    await cluster.restart(node)
+
+
 class LedgerLoad:
     """Reserves at a constant rate, settles each reservation, deposits, and records every acknowledgement.
 

@@ -39,7 +39,7 @@ def build_writes(phase: int) -> list[Step]:
             receipt = get_reserve(0, index).receipt if phase == 1 and not index % 2 else reserve.receipt
             step.append(protocol.Settle(receipt, 10 + index, worker_id, 10 + index))
             step.append(protocol.WithdrawEarnings("payout", worker_id, f"payout-{phase}", 3))
-        step.append(protocol.RecordDeletion(reserve.receipt))
+        step.append(protocol.SetConcurrencyLimit(wallet_id, 5 + phase))
     return list(steps)
 
 
@@ -52,7 +52,6 @@ def build_probes() -> list[Step]:
         [protocol.GetReceipts([reserve.receipt for reserve in reserves])],
         [protocol.GetWorkerAccounts([f"worker-{index}" for index in indexes])],
         [protocol.ListRevocations(0)],
-        [protocol.ListDeletions(SEGMENT_ID)],
         [protocol.FindIdempotencyKey(reserve.wallet_id, reserve.idempotency_key, b"hash") for reserve in reserves],
     ]
     scans = [[protocol.ListReceipts(limit=5000)], [protocol.ListWorkerAccounts()]]

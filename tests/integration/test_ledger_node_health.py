@@ -2,13 +2,20 @@
 
 import os
 import shutil
+from functools import partial
 
 import psutil
 import pytest
 
-from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses, wait_until_fully_replicated
+from benchmarks.ledger_load import (
+    TIMEOUT_SECONDS,
+    fetch_node_statuses,
+    replace_damaged_database,
+    wait_until_fully_replicated,
+)
+from nobleflow.ledger.node.recovery import is_fully_replicated
 from nobleflow.localcluster.system import run_program
-from nobleflow.protocol.ledger import Audit
+from nobleflow.protocol.ledger import Audit, GetWallets
 from tests.conftest import ClusterFactory
 from tests.integration.test_ledger_node_durability import (
     assert_balance,
@@ -68,7 +75,40 @@ async def test_primary_with_a_damaged_page_switches_over(
     else:
         assert (await cluster.ledger_client.execute(Audit(), TIMEOUT_SECONDS)).violations == []
 
+    await wait_until(lambda: "database has a damaged page" in primary.read_log(), TIMEOUT_SECONDS)
+    await replace_damaged_database(cluster, primary)
     await assert_balance(cluster, 877)
     assert (await wait_until_fully_replicated(cluster))[0] is not primary
-    assert "database has a damaged page" in primary.read_log()
     assert cluster.ledger_client.rollback_count == 0
+
+
+async def test_promoted_node_with_a_zeroed_page_answers_correctly_and_stays_marked(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster, (primary, *standbys) = await start_ledger(start_cluster)
+    await fetch_value(primary, "VACUUM FREEZE wallets", "nobleflow")
+    await fetch_value(primary, "CHECKPOINT")
+    position = await fetch_value(primary, "SELECT pg_current_wal_lsn()::text")
+    path = await fetch_value(primary, "SELECT pg_relation_filepath('wallets')", "nobleflow")
+    for standby in standbys:
+        await wait_until(partial(fetch_value, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'"))
+        await fetch_value(standby, "CHECKPOINT")
+        await cluster.kill([standby])
+        (standby.data_directory / "servers/postgres" / path).write_bytes(bytes(8192))
+        await cluster.restart(standby)
+        await wait_until_fully_replicated(cluster)
+    await cluster.kill([primary])
+    successor = await wait_for_status(cluster, standbys, "primary")
+
+    assert (await cluster.ledger_client.execute(GetWallets(["alice"]), TIMEOUT_SECONDS)).wallets[0].balance == 100
+
+    await cluster.restart(primary)
+    await wait_for_status(cluster, [primary], "synchronous_standby")
+    await wait_for_status(cluster, [successor], "synchronous_standby")
+    await cluster.kill([successor])
+    await cluster.restart(successor)
+    await wait_for_status(cluster, [successor], "synchronous_standby")
+    statuses = await fetch_node_statuses(cluster)
+    assert statuses[successor.node_id].has_damaged_page and not is_fully_replicated(statuses)
+    await replace_damaged_database(cluster, successor)
+    await assert_balance(cluster, 100)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.ledger_load import wait_until_fully_replicated
+from benchmarks.ledger_load import replace_damaged_database, wait_until_fully_replicated
 from nobleflow.ledger.node.binaries import build_server_command, find_postgres_directory, prepare_server_directory
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import Audit, Deposit
@@ -98,6 +98,7 @@ async def test_backup_of_a_damaged_page_fails_and_succeeds_after_the_switchover(
 
     assert not (work_directory / "ledger.dump").exists(), "the base backup must fail, not pg_dump after it"
     await wait_for_status(cluster, standbys, "primary")
+    await replace_damaged_database(cluster, primary)
     await wait_until_fully_replicated(cluster)
     shutil.rmtree(work_directory / "backup")
     await create_backups(cluster, work_directory)

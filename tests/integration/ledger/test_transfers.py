@@ -189,7 +189,7 @@ async def test_reissues_are_logged_once_in_order_and_not_for_a_revoked_worker(le
 async def test_endless_searches_do_not_delay_revocations_and_end_at_their_timeout(ledger, monkeypatch):
     sql = "WITH RECURSIVE numbers AS (SELECT 1 AS n UNION ALL SELECT n FROM numbers) SELECT count(*) FROM numbers"
     with monkeypatch.context() as patch:
-        patch.setattr(scans, "_build_page_query", lambda *_: Query(sql))
+        patch.setattr(scans, "build_filtered_query", lambda *_: Query(sql))
         searches = [asyncio.create_task(get_error_code(ledger, ListReceipts(timeout_seconds=3))) for _ in range(8)]
         await ledger.execute(RevokeWorker("worker"))
         assert (await ledger.execute(ListRevocations())).worker_ids == ["worker"]

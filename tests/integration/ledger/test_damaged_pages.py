@@ -1,0 +1,246 @@
+"""A damaged page changes no answer of the service, and spreads neither to the other copy nor to a standby."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import asyncpg
+import pytest
+
+from benchmarks.ledger_throughput import require_standbys, run_standby
+from benchmarks.page_faults.sweep import run_trials
+from benchmarks.page_faults.targets import SERVER_PARAMETERS, SKIP_TRANSACTION_IDS
+from nobleflow.ledger import comparison, postgres_commit_log, postgres_partitions
+from nobleflow.ledger.postgres_connections import translate_errors
+from nobleflow.ledger.retention import delete_expired_partitions, expire_partitions
+from nobleflow.ledger.state import StateKeys
+from nobleflow.ledger.storage import DamageError
+from nobleflow.protocol.identifiers import decode_receipt
+from nobleflow.protocol.ledger import Audit, Deposit, ListRevocations, ListTransfers, RevokeKey, Settle
+from tests.integration.ledger.standalone_postgres import run_standalone_postgres
+from tests.integration.ledger.support import Database, build_reserve, run_ledger
+from tests.support import wait_until
+
+PAGE_BYTES, DAY_SECONDS = 8192, 86400
+WALLET_IDS = [f"wallet-{index}" for index in range(500)]
+
+
+@dataclass
+class Server:
+    """Pages are changed while it is stopped, so that no cache hides them."""
+
+    directory: Path
+    port: int
+    stack: contextlib.ExitStack
+
+    def start_server(self) -> Database:
+        dsn = self.stack.enter_context(run_standalone_postgres(self.directory, self.port, SERVER_PARAMETERS))
+        self.database = Database(self.directory, dsn)
+        return self.database
+
+    async def get_file(self, relation: str) -> Path:
+        await self.database.run_sql("CHECKPOINT")
+        [(path,)] = await self.database.run_sql(f"SELECT pg_relation_filepath('{relation}')")
+        return self.directory / "data" / path
+
+    def write_pages(self, path: Path, content: bytes = bytes(PAGE_BYTES)) -> None:
+        self.stack.close()
+        with path.open("r+b") as file:
+            file.write(content)
+        self.start_server()
+
+
+@pytest.fixture
+def server(tmp_path, allocate_port):
+    with contextlib.ExitStack() as stack:
+        (server := Server(tmp_path / "primary", allocate_port(), stack)).start_server()
+        yield server
+
+
+@pytest.fixture
+async def ledger(server, allocate_port):
+    async with run_ledger(server.database.create_storage(), allocate_port()) as client:
+        await client.create_wallets(["alice"], 100)
+        yield client
+
+
+@pytest.mark.parametrize(("target", "sample_size"), [("postgres", 6), ("pg_xact", 1), ("sqlite", 6), ("sqlite-wal", 3)])
+async def test_sample_of_page_faults_gives_no_wrong_answer(tmp_path, allocate_port, target, sample_size):
+    trials = [trial async for trial in run_trials(target, tmp_path, allocate_port(), sample_size)]
+
+    assert [trial for trial in trials if trial.outcome == "wrong answer"] == []
+    assert ("error" if target == "pg_xact" else "repaired") in {trial.outcome for trial in trials}
+
+
+@pytest.mark.parametrize("table", ["wallets", "mirror.wallets"])
+async def test_zeroed_page_omits_no_wallets(server, ledger, table):
+    await ledger.create_wallets(WALLET_IDS, 100)
+    server.write_pages(await server.get_file(table))
+
+    assert None not in await ledger.get_wallets(WALLET_IDS)
+    assert await server.database.run_sql(f"SELECT count(balance) FROM {table}") == [(501,)]
+
+
+async def test_promoted_standby_that_replayed_the_loss_has_the_revocation(server, tmp_path, allocate_port):
+    dsn, standby_port = server.database.dsn, allocate_port()
+    with run_standby(tmp_path / "standby", server.directory, dsn, standby_port):
+        await require_standbys(dsn, 1)
+        async with run_ledger(server.database.create_storage(), allocate_port()) as ledger:
+            await ledger.create_wallets(["alice"], 100)
+            await ledger.execute(RevokeKey("alice", "first"))
+            server.write_pages(await server.get_file("revocations"))
+            await ledger.execute(RevokeKey("alice", "second"))
+        server.stack.close()
+        standby = Database(tmp_path, dsn.replace(f":{server.port}/", f":{standby_port}/"))
+        await standby.run_sql("SELECT pg_promote()")
+        assert await standby.run_sql("SELECT count(*) FROM revocations") == [(1,)], "the loss must have been replicated"
+
+        async with run_ledger(standby.create_storage(), allocate_port()) as ledger:
+            assert (await ledger.execute(ListRevocations(0))).keys == [("alice", "first"), ("alice", "second")]
+
+
+async def test_periodic_comparison_repairs_a_page_that_a_vacuum_truncated(server, allocate_port, monkeypatch):
+    async with run_ledger(server.database.create_storage(), allocate_port()) as ledger:
+        await ledger.create_wallets(["alice"], 100)
+        await ledger.execute(RevokeKey("alice", "key"))
+    server.write_pages(await server.get_file("revocations"))
+    await server.database.run_sql("VACUUM revocations")
+    assert (await server.get_file("revocations")).stat().st_size == 0
+    monkeypatch.setattr(comparison, "FIRST_COMPARISON_SECONDS", 0)
+
+    async with run_ledger(storage := server.database.create_storage(), allocate_port()) as ledger:
+
+        async def is_repaired():
+            await ledger.get_wallets(["alice"])  # It reads no revocation.
+            return storage.damage.is_confirmed
+
+        await wait_until(is_repaired)
+    assert len(await server.database.run_sql("SELECT * FROM revocations")) == 1
+
+
+async def test_repair_rewrites_only_the_partition_of_the_failed_receipt(server, ledger):
+    old, new = reserves = [build_reserve(age_seconds=age_seconds) for age_seconds in (7200, 0)]
+    for reserve in reserves:
+        await ledger.execute(reserve)
+    old_table, new_table = (postgres_partitions.get_table_name(decode_receipt(item.receipt)) for item in reserves)
+    untouched_files = [await server.get_file(name) for name in (f"{new_table}_pkey", "wallets_pkey")]
+    server.write_pages(await server.get_file(old_table))
+
+    assert (await ledger.execute(Settle(old.receipt, 5, None, 0))).status == "settled"
+    assert [await server.get_file(name) for name in (f"{new_table}_pkey", "wallets_pkey")] == untouched_files
+    assert (await ledger.execute(Settle(new.receipt, 5, None, 0))).status == "settled"
+
+
+@pytest.mark.parametrize("table", ["merged_receipts", "partitions", "archived_charges"])
+async def test_stale_page_undoes_no_retention(server, ledger, tmp_path, monkeypatch, table):
+    async def delete_old_receipts(age_days):
+        await expire_partitions(storage, age_days * DAY_SECONDS, asyncio.Lock())
+        await delete_expired_partitions(storage, tmp_path / "exports")
+
+    monkeypatch.setattr(postgres_partitions, "MAX_HOURLY_TABLES", 1)
+    for age_days in (40, 30, 10):
+        await ledger.execute(reserve := build_reserve(age_seconds=age_days * DAY_SECONDS))
+        await ledger.execute(Settle(reserve.receipt, 5, "worker", 2))
+    await server.database.advance_running_time(50 * DAY_SECONDS)
+    await ledger.execute(build_reserve())
+    with contextlib.closing(server.database.create_storage()) as storage:
+        await storage.open()
+        await storage.merge_partitions()
+        await delete_old_receipts(35)
+        stale_pages = (path := await server.get_file(table)).read_bytes()
+        await delete_old_receipts(20)
+        expected_report = await ledger.execute(Audit())
+        server.write_pages(path, stale_pages)
+
+        assert await ledger.execute(Audit()) == expected_report
+        await storage.open()
+        await delete_old_receipts(20)
+    assert await ledger.execute(Audit()) == expected_report
+    assert (expected_report.settled_receipt_count, expected_report.violations) == (1, [])
+    assert await server.database.run_sql("SELECT count(*) FROM partitions") == [(2,)]
+
+
+async def test_retention_deletes_no_receipts_whose_copies_differ(server, ledger, tmp_path):
+    await ledger.execute(reserve := build_reserve(age_seconds=7200))
+    await ledger.execute(Settle(reserve.receipt, 5, "worker", 2))
+    [(partition_time,)] = await server.database.run_sql("SELECT partition_time FROM partitions")
+    server.write_pages(await server.get_file(postgres_partitions.get_table_name(decode_receipt(reserve.receipt))))
+
+    with contextlib.closing(server.database.create_storage()) as storage, pytest.raises(DamageError):
+        await storage.open()
+        await storage.delete_partition(partition_time)
+
+    report = await ledger.execute(Audit())
+    assert (report.settled_receipt_count, report.violations) == (1, [])
+
+
+async def test_stale_sequence_refuses_no_deposit(server, ledger):
+    stale_page = (path := await server.get_file("transfers_sequence_seq")).read_bytes()
+    for index in range(40):
+        await ledger.execute(Deposit("alice", f"payment-{index}", 1))
+    server.write_pages(path, stale_page)
+
+    assert (await ledger.execute(Deposit("alice", "last", 1))).balance == 141
+    assert (await ledger.execute(ListTransfers())).transfers[0].transfer_id == "last"
+
+
+async def test_two_versions_of_the_same_age_are_not_repaired_until_an_operator_selects_one(server, ledger):
+    """A restored dump of a database with a stale page has such rows."""
+    await server.database.run_sql(
+        "DO $$ BEGIN UPDATE wallets SET balance = 90; UPDATE mirror.wallets SET balance = 100; END $$"
+    )
+    with contextlib.closing(server.database.create_storage()) as storage:
+        for _ in range(2):
+            await storage.open()
+            with pytest.raises(DamageError):
+                await storage.run_transaction(StateKeys(wallet_ids={"alice"}), lambda _: None)
+
+    await server.database.run_sql("UPDATE mirror.wallets SET balance = 100")
+    assert (await ledger.get_wallets(["alice"]))[0].balance == 100
+
+
+async def test_read_error_counts_as_damage_of_its_file():
+    with pytest.raises(DamageError) as caught:
+        async with translate_errors(None, lambda: None):
+            raise asyncpg.PostgresIOError('could not read blocks 0..0 in file "base/5/16400": Input/output error')
+    assert caught.value.suspects == {"16400"}
+
+
+@pytest.mark.parametrize("later_block_count", [0, 4])
+async def test_zeroed_commit_log_stops_the_service_instead_of_losing_a_revocation(
+    server, allocate_port, later_block_count
+):
+    async with run_ledger(server.database.create_storage(), allocate_port()) as ledger:
+        await ledger.create_wallets(["alice"], 100)
+        for _ in range(3):
+            await server.database.run_sql(SKIP_TRANSACTION_IDS)  # The catalogs are on the first page of `pg_xact`.
+        await ledger.execute(RevokeKey("alice", "key"))
+        for _ in range(later_block_count):
+            await ledger.get_wallets(["alice"])
+            await server.database.run_sql(SKIP_TRANSACTION_IDS)
+        await ledger.get_wallets(["alice"])
+    path = server.directory / "data/pg_xact/0000"
+    server.stack.close()
+    server.write_pages(path, path.read_bytes()[:PAGE_BYTES] + bytes(PAGE_BYTES))
+
+    with contextlib.closing(server.database.create_storage()) as storage, pytest.raises(DamageError, match="pg_xact"):
+        await storage.open()
+    assert storage.damage.is_confirmed
+    assert await server.database.run_sql("TABLE revocations UNION ALL TABLE mirror.revocations") == []
+
+
+async def test_frozen_rows_need_no_record_of_their_commits(server, ledger, monkeypatch):
+    for index in range(4):
+        await server.database.run_sql(SKIP_TRANSACTION_IDS)
+        await ledger.execute(RevokeKey("alice", f"key-{index}"))
+    with contextlib.closing(server.database.create_storage()) as storage:
+        await storage.merge_partitions()
+        assert len(await server.database.run_sql("TABLE commit_log.block_commits")) == 2
+        monkeypatch.setattr(postgres_commit_log, "MAX_UNFROZEN_AGE", 1000)
+        await storage.merge_partitions()
+    assert await server.database.run_sql("TABLE commit_log.block_commits") == []
+    await server.database.run_sql("VACUUM FREEZE")  # For the catalogs.
+    server.write_pages(server.directory / "data/pg_xact/0000")
+
+    assert len((await ledger.execute(ListRevocations(0))).keys) == 4
