@@ -10,7 +10,8 @@ const REPORT_BACKOFF_MS = 1000;
 const EXIT_TIMEOUT_MS = 1000;
 // An unanswered report then also goes to the next router, so that several fit in EXIT_TIMEOUT_MS.
 const REPORT_HEDGE_MS = 250;
-const ROUTE_PATTERN = /\/(chat\/completions|responses|models)(\/.*)?$/;
+// It finds the last route in a path. The base URL may have one too, and the SDK escapes the slashes of an id.
+const ROUTE_PATTERN = /.*(\/(chat\/completions|responses|models)(\/.*)?)$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
 // All that a caller gets if it resumes after the last event.
@@ -91,7 +92,7 @@ class Call {
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#method = request.method;
     // The path of the client's base URL, which may come from its environment, is replaced with /v1.
-    this.#path = `/v1${ROUTE_PATTERN.exec(pathname)?.[0] ?? pathname.split("/v1").at(-1)}`;
+    this.#path = `/v1${ROUTE_PATTERN.exec(pathname)?.[1] ?? pathname.split("/v1").at(-1)}`;
     this.#query = searchParams;
     this.#body = body || undefined;
     this.#fields = parseFields(body);

@@ -66,6 +66,7 @@ export class NobleflowClient {
   ): Stream;
   resumeStream(receipt: string, options?: { after?: number; signal?: AbortSignal }): Stream;
   cancelStream(receipt: string): Promise<{ receipt: string; token_count: number; reason?: Done["reason"] }>;
+  withdrawRequest(idempotencyKey: string): Promise<void>;
   getAssignments(receipt: string): Promise<Assignment[]>;
   getReceipt(receipt: string): Promise<Receipt>;
   addRouterUrls(routerUrls: string | string[]): void;

@@ -5,7 +5,7 @@ export const RESPONSE_TIMEOUT_MS = 6000;
 const UPLOAD_BYTES_PER_MS = 64;
 const MIN_UPLOAD_BYTES_PER_MS = 8;
 const MAX_UPLOAD_MS = 10000;
-// At MIN_UPLOAD_BYTES_PER_MS, a larger body leaves a router less than its 4 s of RESPONSE_TIMEOUT_MS.
+// At MIN_UPLOAD_BYTES_PER_MS, more bytes leave a router less than its 4 s of RESPONSE_TIMEOUT_MS.
 const LARGE_BODY_BYTES = 16000;
 // Also covers the upload, and the 10 s for which a router may have workers check a long prompt.
 const SLOW_RESPONSE_TIMEOUT_MS = 26000;
@@ -73,7 +73,12 @@ export class NobleflowClient {
 
   /** Ends the stream unless it has ended, and returns its end marker. */
   cancelStream(receipt) {
-    return this.#fetchDocument(`/v1/streams/${encodeURIComponent(receipt)}/cancel`, "POST", CANCELLATION_HEDGE_AFTER_MS);
+    return this.#fetchDocument(`/v1/streams/${encodeURIComponent(receipt)}/cancel`, { method: "POST" }, CANCELLATION_HEDGE_AFTER_MS);
+  }
+
+  /** Withdraws a request whose receipt never arrived. If a router has accepted it, it ends and is not charged. */
+  async withdrawRequest(idempotencyKey) {
+    await this.#fetchDocument("/v1/streams/close", buildCloseOptions(idempotencyKey), CANCELLATION_HEDGE_AFTER_MS);
   }
 
   async getAssignments(receipt) {
@@ -94,12 +99,12 @@ export class NobleflowClient {
 
   /** Sends an idempotent request without a body to the routers in turn. */
   fetchJson(path, method = "GET") {
-    return this.#fetchDocument(path, method, null);
+    return this.#fetchDocument(path, { method }, null);
   }
 
-  async #fetchDocument(path, method, hedgeAfterMs) {
+  async #fetchDocument(path, options, hedgeAfterMs) {
     const failover = new Failover(this.#pool);
-    const createAttempt = (routerUrl) => new DocumentAttempt(failover, routerUrl, path, { method }, RESPONSE_TIMEOUT_MS);
+    const createAttempt = (routerUrl) => new DocumentAttempt(failover, routerUrl, path, options, RESPONSE_TIMEOUT_MS);
     const reader = new HedgedReader(failover, createAttempt);
     for (;;) {
       try {
@@ -179,7 +184,7 @@ class Stream {
   async #reportClose() {
     this.#mayBeAccepted = false;
     const { pool } = this.#failover;
-    const options = { method: "POST", headers: { "Idempotency-Key": this.#idempotencyKey, "Nobleflow-Attempt": "0" } };
+    const options = buildCloseOptions(this.#idempotencyKey);
     for (const routerUrl of new Set([this.routerUrl, ...pool.urls])) {
       const attempt = new Attempt({ pool }, routerUrl, "/v1/streams/close", options, pool.idleTimeoutMs);
       const { status } = await attempt.sendRequest().catch((error) => error);
@@ -275,6 +280,10 @@ class Stream {
   }
 }
 
+function buildCloseOptions(idempotencyKey) {
+  return { method: "POST", headers: { "Idempotency-Key": idempotencyKey, "Nobleflow-Attempt": "0" } };
+}
+
 /** Moves to the next router, after any backoff. Throws if `error` is final or the time is up. */
 async function handleFailure(failover, error) {
   failover.signal?.throwIfAborted();
@@ -295,8 +304,9 @@ export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutM
   return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET };
 }
 
+/** Also removes the suffix of an SDK's base URL. */
 function normalizeUrls(urls) {
-  return [...new Set(urls.flat().map((url) => new URL(url).href.replace(/\/$/, "")))];
+  return [...new Set(urls.flat().map((url) => new URL(url).href.replace(/(\/v1)?\/*$/, "")))];
 }
 
 /** Chooses the router for each attempt of one operation, and decides when to give up. */
@@ -402,7 +412,8 @@ export class Failover {
   }
 
   #extendTimeouts(remainingMs) {
-    if (this.#bodyBytes > LARGE_BODY_BYTES && !this.#hasExtendedTimeouts) {
+    // The hedges have shared the link.
+    if (this.#bodyBytes * (1 + this.hedgedUrls.size) > LARGE_BODY_BYTES && !this.#hasExtendedTimeouts) {
       // Perhaps no router has received the whole body, so another round follows even after the retry timeout.
       this.#roundCount = 0;
       this.responseTimeoutMs = SLOW_RESPONSE_TIMEOUT_MS;
@@ -621,7 +632,7 @@ class Attempt {
       signal: this.#controller.signal,
     });
     const response = await this.waitFor(request, this.#responseTimeoutMs);
-    if (response.status === 200) return response;
+    if (response.status === 200 || response.status === 204) return response;
     const document = await this.waitFor(response.json(), this.#responseTimeoutMs).catch(() => null);
     const fallback = { code: "http_error", message: `status=${response.status}, probably from a proxy` };
     throw new ApiError(response.status, document?.error?.code ? document.error : fallback);
@@ -648,7 +659,8 @@ class Attempt {
 
 class DocumentAttempt extends Attempt {
   async read() {
-    return this.waitFor((await this.sendRequest()).json(), RESPONSE_TIMEOUT_MS);
+    const response = await this.sendRequest();
+    return response.status === 204 ? null : this.waitFor(response.json(), RESPONSE_TIMEOUT_MS);
   }
 }
 

@@ -18,7 +18,7 @@ _UPLOAD_BYTES_PER_SECOND = 64_000
 _MIN_UPLOAD_BYTES_PER_SECOND = 8000
 _MAX_UPLOAD_SECONDS = 10.0
 _LARGE_BODY_BYTES = 16_000
-"""At the minimum upload rate, a larger body leaves a router less than its 4 s of `RESPONSE_TIMEOUT_SECONDS`."""
+"""At the minimum upload rate, more bytes leave a router less than its 4 s of `RESPONSE_TIMEOUT_SECONDS`."""
 _SLOW_RESPONSE_TIMEOUT_SECONDS = 26.0
 """Also covers the upload, and the 10 s for which a router may have workers check a long prompt."""
 _INITIAL_BACKOFF_SECONDS = 0.1
@@ -40,7 +40,8 @@ class RouterPool:
         idle_timeout_seconds: float,
         retry_timeout_seconds: float,
     ) -> None:
-        urls = [url.rstrip("/") for url in ([router_urls] if isinstance(router_urls, str) else router_urls)]
+        given_urls = [router_urls] if isinstance(router_urls, str) else router_urls
+        urls = [url.rstrip("/").removesuffix("/v1") for url in given_urls]  # An SDK's base URL has that suffix.
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"{router_urls=} must be one or more URLs that start with http:// or https://")
         self.urls = list(dict.fromkeys(urls))
@@ -149,7 +150,8 @@ class Failover:
         return self.pool.urls if len(self.pool.urls) == 1 else self._list_other_urls()
 
     def _extend_timeouts(self, remaining_seconds: float) -> None:
-        if self._body_bytes > _LARGE_BODY_BYTES and not self._has_extended_timeouts:
+        upload_bytes = self._body_bytes * (1 + len(self.hedged_urls))  # The hedges have shared the link.
+        if upload_bytes > _LARGE_BODY_BYTES and not self._has_extended_timeouts:
             # Perhaps no router has received the whole body, so another round follows even after the retry timeout.
             self._round_count, self.response_timeout_seconds = 0, _SLOW_RESPONSE_TIMEOUT_SECONDS
         self._has_extended_timeouts = True

@@ -3,42 +3,44 @@
 import asyncio
 import contextlib
 import os
-import queue
 import sys
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
 from nobleflow.client.errors import NobleflowError
+from nobleflow.client.greenlets import isolate_greenlet
 
 ResultT = TypeVar("ResultT")
+
+_CLOSED_MESSAGE = "the client is closed, or the stream belongs to the parent of this forked process"
 
 
 class _LoopTask(Generic[ResultT]):
     """Replaces `concurrent.futures.Future`, whose lock stays acquired if a signal handler raises inside its methods."""
 
-    def __init__(self) -> None:
+    def __init__(self, signal_completion: Callable[[], object]) -> None:
         self._task: asyncio.Task[ResultT] | None = None
-        # gevent may replace the class after this module's import.
-        self._completion: queue.SimpleQueue[asyncio.Task[ResultT]] = queue.SimpleQueue()
+        self._signal_completion = signal_completion
 
     def start(self, operation: Coroutine[Any, Any, ResultT]) -> None:
         self._task = asyncio.create_task(operation)
-        self._task.add_done_callback(self._completion.put)
+        self._task.add_done_callback(lambda _: self._signal_completion())
 
     def cancel(self) -> None:
         if self._task:
             self._task.cancel()
 
-    def wait_for_result(self) -> ResultT:
+    def get_result(self) -> ResultT:
         """The only method that runs in the caller's thread."""
-        return self._completion.get().result()
+        assert self._task is not None, "the task has not started"
+        return self._task.result()
 
 
 class LoopThread:
     def __init__(self) -> None:
         self.loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self.loop.run_forever, name="nobleflow-client", daemon=True)
+        self._thread = threading.Thread(target=self._run_loop, name="nobleflow-client", daemon=True)
         self._thread.start()
         self._process_id = os.getpid()
         self._is_stopping = False
@@ -51,24 +53,49 @@ class LoopThread:
         return self._process_id == os.getpid() and not self._is_stopping and not sys.is_finalizing()
 
     def run_operation(self, operation: Coroutine[Any, Any, ResultT]) -> ResultT:
-        task: _LoopTask[ResultT] = _LoopTask()
+        completion = _create_acquired_lock()
+        task: _LoopTask[ResultT] = _LoopTask(completion.release)
         try:
             if self._submit_operation(task, operation):
-                return task.wait_for_result()
+                completion.acquire()
+                return task.get_result()
         except asyncio.CancelledError:
             raise NobleflowError("the client was closed during the operation") from None
         except BaseException:
             with contextlib.suppress(RuntimeError):  # The loop is closed.
                 self.loop.call_soon_threadsafe(task.cancel)  # After KeyboardInterrupt the operation is still running.
             raise
-        raise NobleflowError("the client is closed, or the stream belongs to the parent of this forked process")
+        raise NobleflowError(_CLOSED_MESSAGE)
+
+    async def run_operation_from_trio(self, operation: Coroutine[Any, Any, ResultT], *, is_cleanup: bool) -> ResultT:
+        """A cancellation does not interrupt a cleanup."""
+        import trio
+
+        completion, token = trio.Event(), trio.lowlevel.current_trio_token()
+
+        def signal_completion() -> None:
+            with contextlib.suppress(trio.RunFinishedError):
+                token.run_sync_soon(completion.set)
+
+        task: _LoopTask[ResultT] = _LoopTask(signal_completion)
+        if not self._submit_operation(task, operation):
+            raise NobleflowError(_CLOSED_MESSAGE)
+        try:
+            with trio.CancelScope(shield=is_cleanup):
+                await completion.wait()
+        except BaseException:
+            self.loop.call_soon_threadsafe(task.cancel)
+            raise
+        return task.get_result()
 
     def run_cleanup(self, cleanup: Coroutine[Any, Any, None]) -> None:
         """A finalizer may call it from the loop's own thread, or without that thread: at exit, or after a fork."""
-        task: _LoopTask[None] = _LoopTask()
+        completion = _create_acquired_lock()
+        task: _LoopTask[None] = _LoopTask(completion.release)
         if self._submit_operation(task, cleanup) and threading.current_thread() is not self._thread:
+            completion.acquire()
             with contextlib.suppress(asyncio.CancelledError):
-                task.wait_for_result()
+                task.get_result()
 
     def stop(self) -> None:
         """Operations that are still running raise in their threads."""
@@ -80,6 +107,10 @@ class LoopThread:
             self._thread.join()
             self.loop.close()
 
+    def _run_loop(self) -> None:
+        isolate_greenlet()
+        self.loop.run_forever()
+
     def _submit_operation(self, task: _LoopTask[ResultT], operation: Coroutine[Any, Any, ResultT]) -> bool:
         if self.is_running:  # A forked process may have inherited the lock from a thread that it lacks.
             with self._submission_lock:
@@ -88,6 +119,13 @@ class LoopThread:
                     return True
         operation.close()
         return False
+
+
+def _create_acquired_lock() -> "threading.Lock":
+    """gevent and eventlet may replace the class after this module's import, with one that blocks only a greenlet."""
+    lock = threading.Lock()
+    lock.acquire()
+    return lock
 
 
 async def _cancel_other_tasks() -> None:

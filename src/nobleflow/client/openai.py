@@ -14,7 +14,7 @@ import ssl
 import threading
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import cache, partial
 from typing import TypedDict, Unpack
 
@@ -71,7 +71,14 @@ def create_async_http_client(router_urls: Sequence[str], **options: Unpack[Trans
     return httpx2.AsyncClient(transport=RouterTransport(router_urls, **options))
 
 
+class _PooledClient(httpx2.AsyncClient):
+    shutdown_hook: AsyncGenerator[None, None]
+    """Its loop refers to it weakly."""
+
+
 class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
+    """A call from asyncio runs in the caller's loop. A blocking call, or one from Trio, runs in a shared thread."""
+
     def __init__(
         self,
         router_urls: Sequence[str],
@@ -90,42 +97,36 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         self._closed_clients: weakref.WeakSet[httpx2.AsyncClient] = weakref.WeakSet()
         """Includes those that still send reports."""
         self._create_client = partial(
-            httpx2.AsyncClient,
+            _PooledClient,
             verify=ssl_context or httpx2.create_ssl_context(),
             proxy=proxy,
             limits=_LIMITS,
             follow_redirects=True,
         )
-        self._async_client = self._create_client()
+        self._loop_clients: dict[asyncio.AbstractEventLoop, _PooledClient] = {}
+        """By event loop, because a connection works only in the loop that opened it."""
         self._blocking_clients: dict[int, tuple[LoopThread, httpx2.AsyncClient]] = {}
         """By process id, because a forked process has neither the thread nor connections of its own."""
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
-        if (pid := os.getpid()) not in self._blocking_clients:
-            self._blocking_clients.setdefault(pid, (_start_shared_thread(pid), self._create_client()))
-        thread, client = self._blocking_clients[pid]
-        events: _EventStream | None = None
-        calling_thread = threading.current_thread()
-
-        async def start_call() -> httpx2.Response:
-            nonlocal events
-            response, events = await self._start_call(client, request, calling_thread)
-            return _wrap_response(response, _BlockingEventStream(thread, events) if events else None)
-
-        async def close_events() -> None:
-            if events:
-                await events.aclose()
-
+        call = self._create_thread_call(request)
         try:
-            return thread.run_operation(start_call())
+            return call.thread.run_operation(call.start())
         except BaseException:
-            thread.run_cleanup(close_events())  # A signal handler may have raised just as the response arrived.
+            call.close()  # A signal handler may have raised just as the response arrived.
             raise
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
-        return _wrap_response(*await self._start_call(self._async_client, request))
+        if _is_in_asyncio_task():
+            return _wrap_response(*await self._start_call(await self._get_loop_client(), request))
+        call = self._create_thread_call(request)
+        try:
+            return await call.thread.run_operation_from_trio(call.start(), is_cleanup=False)
+        except BaseException:
+            await call.aclose()  # The cancellation may have come just as the response arrived.
+            raise
 
     def close(self) -> None:
         if entry := self._blocking_clients.pop(os.getpid(), None):
@@ -133,7 +134,35 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
             thread.run_cleanup(self._close_client(client))
 
     async def aclose(self) -> None:
-        await self._close_client(self._async_client)
+        if _is_in_asyncio_task():
+            await self._close_client(await self._get_loop_client())
+        elif entry := self._blocking_clients.pop(os.getpid(), None):
+            thread, client = entry
+            await thread.run_operation_from_trio(self._close_client(client), is_cleanup=True)
+
+    def _create_thread_call(self, request: httpx2.Request) -> "_ThreadCall":
+        if (pid := os.getpid()) not in self._blocking_clients:
+            self._blocking_clients.setdefault(pid, (_start_shared_thread(pid), self._create_client()))
+        thread, client = self._blocking_clients[pid]
+        return _ThreadCall(thread, partial(self._start_call, client, request, threading.current_thread()))
+
+    async def _get_loop_client(self) -> httpx2.AsyncClient:
+        if (loop := asyncio.get_running_loop()) not in self._loop_clients:
+            for other_loop in list(self._loop_clients):
+                if other_loop.is_closed():
+                    self._loop_clients.pop(other_loop, None)
+            client = self._loop_clients[loop] = self._create_client()
+            client.shutdown_hook = self._close_client_at_shutdown(client)
+            await anext(client.shutdown_hook)
+        return self._loop_clients[loop]
+
+    async def _close_client_at_shutdown(self, client: httpx2.AsyncClient) -> AsyncGenerator[None, None]:
+        """`asyncio.run` closes the loop's unfinished generators at its end, and has no other hook for that."""
+        try:
+            yield
+        finally:
+            if not client.is_closed:
+                await self._close_client(client)
 
     async def _close_client(self, client: httpx2.AsyncClient) -> None:
         self._closed_clients.add(client)
@@ -156,6 +185,11 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         self._streams[events] = asyncio.get_running_loop()
         response = await events.read_response()
         return response, events if is_event_stream(response) else None
+
+
+def _is_in_asyncio_task() -> bool:
+    """Otherwise a coroutine runs in Trio, which may be the guest of an asyncio loop."""
+    return asyncio._get_running_loop() is not None and asyncio.current_task() is not None
 
 
 @cache
@@ -201,7 +235,7 @@ def _report_dropped_stream(loop: asyncio.AbstractEventLoop, pid: int, create_rep
             loop.call_soon_threadsafe(lambda: create_report().record_call_end())
 
 
-def _wrap_response(response: httpx2.Response, events: "_EventStream | _BlockingEventStream | None") -> httpx2.Response:
+def _wrap_response(response: httpx2.Response, events: "_EventStream | _ThreadCall | None") -> httpx2.Response:
     body = events or httpx2.ByteStream(response.content)
     return httpx2.Response(response.status_code, headers=response.headers, stream=body)
 
@@ -260,7 +294,7 @@ class _CloseReport:
     def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, calling_thread: threading.Thread | None) -> None:
         self.client = client
         self.calling_thread = calling_thread
-        """None unless the call is blocking."""
+        """None unless the call runs in the shared thread."""
         self.idle_timeout_seconds = call.failover.pool.idle_timeout_seconds
         self._call = call
         self._requests: list[httpx2.Request] = []
@@ -476,14 +510,36 @@ class _EventStream(httpx2.AsyncByteStream):
         await report.wait_for_first_round()
 
 
-class _BlockingEventStream(httpx2.SyncByteStream):
-    def __init__(self, thread: LoopThread, events: _EventStream) -> None:
-        self._thread = thread
-        self._events = events
+class _ThreadCall(httpx2.SyncByteStream, httpx2.AsyncByteStream):
+    """A call in the shared thread, and its stream. The asynchronous methods are for Trio."""
+
+    def __init__(
+        self, thread: LoopThread, start_call: Callable[[], Awaitable[tuple[httpx2.Response, _EventStream | None]]]
+    ) -> None:
+        self.thread = thread
+        self._start_call = start_call
+        self._events: _EventStream | None = None
+
+    async def start(self) -> httpx2.Response:
+        response, self._events = await self._start_call()
+        return _wrap_response(response, self if self._events else None)
 
     def __iter__(self) -> Iterator[bytes]:
-        while event := self._thread.run_operation(self._events.read_event()):
+        assert self._events is not None, "the response is no event stream"
+        while event := self.thread.run_operation(self._events.read_event()):
+            yield event
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        assert self._events is not None, "the response is no event stream"
+        while event := await self.thread.run_operation_from_trio(self._events.read_event(), is_cleanup=False):
             yield event
 
     def close(self) -> None:
-        self._thread.run_cleanup(self._events.aclose())
+        self.thread.run_cleanup(self._close_events())
+
+    async def aclose(self) -> None:
+        await self.thread.run_operation_from_trio(self._close_events(), is_cleanup=True)
+
+    async def _close_events(self) -> None:
+        if self._events:
+            await self._events.aclose()

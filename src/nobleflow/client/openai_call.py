@@ -18,7 +18,8 @@ from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.inherited_sockets import trace_request
 
 _MAX_TIMED_OUT_CALLS = 1024
-_ROUTE_PATTERN = re.compile(r"/(chat/completions|responses|models)(/.*)?$")
+_ROUTE_PATTERN = re.compile(r".*(/(chat/completions|responses|models)(/.*)?)")
+"""It finds the last route in a path. The base URL may have one too, and the SDK escapes the slashes of an id."""
 _RESUMABLE_ERROR_CODES = ("unavailable", "concurrency_limit")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
 _END_COMMENT = b": end"
@@ -236,8 +237,8 @@ def is_event_stream(response: httpx2.Response) -> bool:
 def _find_router_path(url: httpx2.URL) -> str:
     """Replace the path of the SDK's base URL, which may come from its environment, with /v1."""
     path = url.raw_path.partition(b"?")[0].decode()
-    match = _ROUTE_PATTERN.search(path)
-    return "/v1" + (match[0] if match else path.rpartition("/v1")[2])
+    match = _ROUTE_PATTERN.fullmatch(path)
+    return "/v1" + (match[1] if match else path.rpartition("/v1")[2])
 
 
 def _compute_digest(request: httpx2.Request) -> bytes:

@@ -417,21 +417,6 @@ async def test_transport_stream_that_is_closed_at_its_last_chunk_ends_normally(s
     assert await asyncio.to_thread(list, list_finish_reasons()) == ["stop"]
 
 
-async def test_blocking_client_uses_a_queue_class_that_was_replaced_after_its_import(
-    stream_service, blocking_client, monkeypatch
-):
-    """gevent does that, and the original class would block all of its threads."""
-    stream_service.set_answer("a")
-    create_queue = Mock(wraps=queue.SimpleQueue)
-
-    def read_text():
-        monkeypatch.setattr(queue, "SimpleQueue", create_queue)
-        return blocking_client.create_stream(**REQUEST).read_text()
-
-    assert await asyncio.to_thread(read_text) == "a"
-    assert create_queue.called
-
-
 async def test_blocking_read_continues_if_another_thread_has_taken_its_tokens(stream_service, blocking_client):
     stream, loop = blocking_client.create_stream(**REQUEST), asyncio.get_running_loop()
 

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import openai
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.client import openai as transport
 from nobleflow.protocol.errors import RequestError
@@ -28,10 +29,31 @@ async def test_sdk_does_not_repeat_a_call_after_the_retry_timeout(routers: list[
 
 
 @with_both_languages
-@pytest.mark.parametrize("base_path", ["", "/openai", "/v1/account/stream_service"])
+@pytest.mark.parametrize(
+    "base_path",
+    ["", "/openai", "/v1/account/stream_service", "/models", "/v1/models/x/v1", "/responses", "/chat/completions"],
+)
 async def test_path_of_the_base_url_is_ignored(routers: list[Api], language: str, base_path: str) -> None:
     routers[0].stream_service.set_answer("a")
     assert await run_calls(language, [routers[0].url], API_KEY, MODEL.name, Call(), base_path=base_path) == ["a"]
+
+
+@pytest.mark.parametrize("base_path", ["/v1", "/models", "/v1/responses/"])
+async def test_every_route_is_found_behind_any_base_url(routers, base_path):
+    model = routers[0].context.models[0] = replace(MODEL, name="accounts/a/models/b")
+    routers[0].stream_service.set_answer("a")
+    http_client = transport.create_async_http_client([routers[0].url])
+    async with openai.AsyncOpenAI(api_key=API_KEY, base_url=routers[0].url + base_path, http_client=http_client) as sdk:
+        assert [entry.id async for entry in sdk.models.list()] == [(await sdk.models.retrieve(model.name)).id]
+        response = await sdk.responses.create(model=model.name, input="Hello")
+        assert (await sdk.responses.retrieve(response.id)) == (await sdk.responses.cancel(response.id)) == response
+
+
+@with_both_languages
+@pytest.mark.parametrize("suffix", ["/", "/v1", "/v1/"])
+async def test_router_url_may_be_a_base_url(routers, language, suffix):
+    routers[0].stream_service.set_answer("a")
+    assert await run_calls(language, [routers[0].url + suffix], API_KEY, MODEL.name, Call()) == ["a"]
 
 
 async def test_python_uses_the_proxy_of_the_environment(routers: list[Api], monkeypatch: pytest.MonkeyPatch) -> None:

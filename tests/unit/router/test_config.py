@@ -1,3 +1,4 @@
+import json
 import re
 from pathlib import Path
 
@@ -46,6 +47,13 @@ def test_sample_shows_the_real_defaults(tmp_path: Path) -> None:
 def test_models_can_be_given_as_json() -> None:
     (model,) = load_flags(models=f"[{SMALL_MODEL}]", simulate="false").models
     assert (model.name, model.context_tokens) == ("small", 2048)
+
+
+@pytest.mark.parametrize("field", ["name", "fingerprint"])
+@pytest.mark.parametrize("value", ["", " "])
+def test_blank_model_name_or_fingerprint_is_an_error(field, value):
+    with pytest.raises(ConfigError, match=rf"models\[0\]\.{field}"):
+        load_flags(models=json.dumps([json.loads(SMALL_MODEL) | {field: value}]))
 
 
 def test_simulated_model_is_offered_only_on_request(tmp_path: Path) -> None:
