@@ -62,7 +62,7 @@ export class NobleflowClient {
   });
   createStream(
     request: StreamRequest,
-    options?: { idempotencyKey?: string; signal?: AbortSignal; onAccept?: (receipt: string) => void },
+    options?: { idempotencyKey?: string; attemptIndex?: number; signal?: AbortSignal; onAccept?: (receipt: string) => void },
   ): Stream;
   resumeStream(receipt: string, options?: { after?: number; signal?: AbortSignal }): Stream;
   cancelStream(receipt: string): Promise<{ receipt: string; token_count: number; reason?: Done["reason"] }>;

@@ -1,5 +1,6 @@
 """The web page in Chromium, on a real cluster with the control endpoint of `nobleflow dev`."""
 
+import asyncio
 import itertools
 import json
 from typing import Any
@@ -42,7 +43,9 @@ async def assert_turns_match_cluster(cluster: LocalCluster, turns: list[dict[str
             charged = (await client.get_receipt(turn["receipt"])).charged
             assert turn["charge"].startswith(f"Charged {charged} credits")
             charged_total += charged
-        account = await client.get_wallet()
+        async with asyncio.timeout(30):  # A withdrawn request is settled and refunded after its confirmation.
+            while (account := await client.get_wallet()).reserved or account.balance < BALANCE - charged_total:
+                await asyncio.sleep(0.1)
     assert (account.balance, account.reserved) == (BALANCE - charged_total, 0)
 
 
@@ -75,12 +78,40 @@ async def test_conversation_and_answer_survive_reload_and_navigation(start_clust
 
 async def test_clicks_before_the_acceptance_lose_no_answer(cluster: LocalCluster, wallet: Wallet) -> None:
     turns = await run_page(cluster, "slowAcceptance", api_key=wallet.api_key)
-    assert ["cancelled" in turn["status"] for turn in turns] == [False, True]
+    assert ["cancelled" in turn["status"] for turn in turns] == [False]
     await assert_turns_match_cluster(cluster, turns, wallet)
 
 
-async def test_unanswered_question_is_billed_once_across_a_reload(cluster: LocalCluster, wallet: Wallet) -> None:
-    await assert_turns_match_cluster(cluster, await run_page(cluster, "lostAcceptance", api_key=wallet.api_key), wallet)
+@pytest.mark.parametrize("reloads", [False, True])
+async def test_turn_continues_after_an_outage_before_its_receipt(cluster, wallet, reloads):
+    page = await run_page(cluster, "outageAfterSend", api_key=wallet.api_key, has_unreliable_link=True, reloads=reloads)
+    [turn] = page["turns"]
+    assert (turn["receipt"], turn["charge"]) == (page["receipt"], "Charged 400 credits of 400 reserved")
+    await assert_turns_match_cluster(cluster, [turn], wallet)
+
+
+@pytest.mark.parametrize(("waits_for_timeout", "reloads"), [(False, False), (True, True)])
+async def test_cancel_during_an_outage_before_the_receipt_costs_nothing(cluster, wallet, waits_for_timeout, reloads):
+    options = {"has_unreliable_link": True, "waits_for_timeout": waits_for_timeout, "reloads": reloads}
+    receipt = await run_page(cluster, "cancelDuringOutage", api_key=wallet.api_key, **options)
+    async with AsyncClient(cluster.router_urls, wallet.api_key) as client:
+        await client.wait_for_settlement(receipt)
+    await assert_turns_match_cluster(cluster, [], wallet)
+
+
+async def test_long_prompt_is_accepted_over_a_slow_uplink(cluster, wallet):
+    await assert_turns_match_cluster(cluster, await run_page(cluster, "slowUpload", api_key=wallet.api_key), wallet)
+
+
+async def test_controls_keep_the_focus_and_are_large_enough_to_touch(cluster):
+    heights = await run_page(cluster, "controls", page={"viewport": {"width": 320, "height": 640}})
+    assert len(heights) == 3 and min(heights) >= 44
+
+
+async def test_notices_end_with_their_cause(start_cluster):
+    cluster = await start_cluster(worker_count=1)
+    options = {"worker_id": cluster.workers[0].node_id, "router_urls": cluster.router_urls}
+    assert await run_page_with_management(cluster, "resolvedNotices", await cluster.create_wallet(5), **options) == {}
 
 
 async def test_page_on_localhost_without_the_link_survives_its_router(cluster: LocalCluster, wallet: Wallet) -> None:
@@ -115,10 +146,12 @@ async def test_selection_and_conversation_stay_and_late_charge_appears(cluster: 
     await assert_turns_match_cluster(cluster, turns, wallet)
 
 
-async def run_page_with_management(cluster: LocalCluster, scenario: str, wallet: Wallet) -> Any:
+async def run_page_with_management(cluster: LocalCluster, scenario: str, wallet: Wallet, **options: Any) -> Any:
     wallet_url = f"{cluster.router_urls[0]}/management/v1/wallets/{wallet.wallet_id}"
     token = cluster.secrets.management_tokens[0]
-    return await run_page(cluster, scenario, api_key=wallet.api_key, wallet_url=wallet_url, management_token=token)
+    return await run_page(
+        cluster, scenario, api_key=wallet.api_key, wallet_url=wallet_url, management_token=token, **options
+    )
 
 
 async def test_balance_follows_another_tab_an_outage_and_a_deposit(cluster: LocalCluster) -> None:

@@ -6,6 +6,7 @@ import { execFileSync } from "node:child_process";
 import { chromium } from "playwright-core";
 
 import { recoveryScenarios, saveApiKey, sendPrompt, waitForNewTokens } from "./page_scenarios.js";
+import { UnreliableLink } from "./unreliable_link.js";
 
 const parameters = JSON.parse(process.argv[2]);
 
@@ -84,17 +85,20 @@ const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
   args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"],
 });
+const link = parameters.has_unreliable_link ? new UnreliableLink() : null;
 try {
-  const page = await browser.newPage({ viewport: { width: 1360, height: 860 }, deviceScaleFactor: 1.5, ...parameters.page });
+  const proxy = link ? { server: await link.start(), bypass: "<-loopback>" } : undefined;
+  const page = await browser.newPage({ viewport: { width: 1360, height: 860 }, deviceScaleFactor: 1.5, proxy, ...parameters.page });
   page.setDefaultTimeout(45_000);
   const scriptErrors = [];
   page.on("pageerror", (error) => scriptErrors.push(error.message));
   page.on("requestfailed", (request) => console.error(request.url(), request.failure().errorText));
   await page.goto(parameters.url);
-  const result = await scenarios[parameters.scenario](page, parameters);
+  const result = await scenarios[parameters.scenario](page, parameters, link);
   assert.deepEqual(scriptErrors, []);
   assert.equal(new URL(page.url()).hash, "", "the credentials must leave the address bar");
   console.log(JSON.stringify(result));
 } finally {
   await browser.close();
+  link?.close();
 }

@@ -4,7 +4,7 @@ import OpenAI from "openai";
 import { createFetch } from "../fetch.js";
 import { createRouterPool, Failover, NobleflowClient } from "../nobleflow.js";
 
-const { scenario, urls: routerUrls, api_key: apiKey, receipt, request, body_bytes: bodyBytes } = JSON.parse(process.argv[2]);
+const { scenario, urls: routerUrls, api_key: apiKey, receipt, request, body_bytes: bodyBytes, is_hedged: isHedged } = JSON.parse(process.argv[2]);
 
 function buildEventResponse(body) {
   return new Response(body, { headers: { "Content-Type": "text/event-stream", "X-Request-Id": "receipt" } });
@@ -45,6 +45,7 @@ const scenarios = {
     const timeouts = [];
     do {
       failover.startWait();
+      if (isHedged) failover.hedgedUrls.add(routerUrls[0]);
       timeouts.push(failover.responseTimeoutMs / 1000);
       now += failover.responseTimeoutMs;
     } while (await failover.selectNextRouter());

@@ -79,6 +79,22 @@ async function assertRefusal(page, expectedMessage) {
   assert.equal(await page.locator(".question").count(), 0);
 }
 
+/** With `reloads`, the user first reloads the page during the outage. */
+async function restoreLink(page, { reloads }, link) {
+  if (reloads) await Promise.all([page.waitForEvent("load"), assert.rejects(page.reload())]);
+  link.restore();
+  if (reloads) await page.reload();
+}
+
+/** Waits until a router has confirmed the withdrawal of the last turn, whose prompt is back in the composer. */
+async function waitForWithdrawal(page) {
+  await page.locator("#send:enabled").waitFor();
+  const hasPendingKey = ([name, value]) => name.startsWith("nobleflow:withdrawals") && value !== "[]";
+  while ((await page.evaluate(() => Object.entries(sessionStorage))).some(hasPendingKey)) await page.waitForTimeout(100);
+  assert.equal(await page.locator("#withdrawal").isVisible(), false);
+  assert.equal(await page.getByLabel("Prompt").inputValue(), PROMPT);
+}
+
 async function saveScreenshot(page, name) {
   if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/${name}.png` });
 }
@@ -220,6 +236,7 @@ export const recoveryScenarios = {
     await sendPrompt(page, "four");
     const expectedContents = [...turns.flatMap((turn) => [turn.question, turn.text]), "four"];
     assert.deepEqual((await request).postDataJSON().messages.map((message) => message.content), expectedContents);
+    await waitForNewTokens(page, 1);
     await cancelAnswer(page);
     const allTurns = await readTurns(page);
     await page.getByRole("button", { name: "New chat" }).click();
@@ -245,27 +262,83 @@ export const recoveryScenarios = {
     await acceptance.waitForRouter();
     await page.getByRole("button", { name: "Cancel" }).click();
     await acceptance.release();
+    await waitForWithdrawal(page);
     return readTurns(page);
   },
 
-  /** The routers accept a request, but no response arrives until the page has given up and has been reloaded. */
-  async lostAcceptance(page) {
+  /** The link is cut between the acceptance and the receipt's arrival. */
+  async outageAfterSend(page, parameters, link) {
     await page.locator("#send:enabled").waitFor();
-    await page.evaluate(() => {
-      const originalFetch = fetch;
-      window.fetch = async (url, options) => {
-        const response = await originalFetch(url, options);
-        if (new URL(url).pathname === "/v1/streams") throw new TypeError("Failed to fetch");
-        return response;
-      };
-    });
-    const readNextKey = async () => (await page.waitForRequest("**/v1/streams*")).headers()["idempotency-key"];
-    const [firstKey] = await Promise.all([readNextKey(), sendPrompt(page)]);
-    await assertRefusal(page, "Send again");
-    await page.reload();
-    const [secondKey] = await Promise.all([readNextKey(), sendPrompt(page)]);
-    assert.equal(secondKey, firstKey);
+    const [receipt] = await Promise.all([link.cutAtAcceptance(), sendPrompt(page)]);
+    await page.locator(".summary", { hasText: "check your connection" }).waitFor();
+    assert.deepEqual(await page.locator(".question").allTextContents(), [PROMPT]);
+    assert.equal(await page.locator("#notice").isVisible(), false);
+    await restoreLink(page, parameters, link);
+    return { receipt, turns: await readTurns(page) };
+  },
+
+  async cancelDuringOutage(page, parameters, link) {
+    await page.locator("#send:enabled").waitFor();
+    const [receipt] = await Promise.all([link.cutAtAcceptance(), sendPrompt(page)]);
+    if (parameters.waits_for_timeout) await page.locator(".summary", { hasText: "check your connection" }).waitFor();
+    await cancelAnswer(page);
+    await page.locator("#withdrawal", { hasText: "Keep this tab open" }).waitFor();
+    await saveScreenshot(page, "withdrawal");
+    await restoreLink(page, parameters, link);
+    await waitForWithdrawal(page);
+    await page.locator("#wallet", { hasText: /^100,000 credits$/ }).waitFor();
+    return receipt;
+  },
+
+  /** The uplink has 4,000 bytes/s, which the request shares with its hedges. */
+  async slowUpload(page) {
+    await page.getByLabel("Long answers").uncheck();
+    await page.locator("#send:enabled").waitFor();
+    const session = await page.context().newCDPSession(page);
+    await session.send("Network.enable");
+    await session.send("Network.emulateNetworkConditions", { offline: false, latency: 0, downloadThroughput: -1, uploadThroughput: 4000 });
+    await sendPrompt(page, "word ".repeat(3000));
+    await waitForNewTokens(page, 1);
+    await page.evaluate(() => document.getElementById("cancel").click());
     return readTurns(page);
+  },
+
+  /** The page is 320 pixels wide. */
+  async controls(page) {
+    const getFocusedId = () => page.evaluate(() => document.activeElement.id);
+    await sendPrompt(page);
+    assert.equal(await getFocusedId(), "prompt");
+    await waitForNewTokens(page, 1);
+    await cancelAnswer(page);
+    assert.equal(await getFocusedId(), "prompt");
+
+    await page.getByRole("button", { name: "Credentials" }).click();
+    const apiKey = await page.getByLabel("API key").inputValue();
+    await page.getByLabel("API key").fill("discarded");
+    await page.getByRole("button", { name: "Close" }).click();
+    await page.getByRole("button", { name: "Credentials" }).click();
+    assert.equal(await page.getByLabel("API key").inputValue(), apiKey);
+    return page.locator("header :is(button, select)").evaluateAll((controls) => controls.map((control) => control.offsetHeight));
+  },
+
+  /** The wallet has 5 credits, and the cluster has one worker. */
+  async resolvedNotices(page, parameters) {
+    const waitUntilResolved = () => page.locator("#notice").waitFor({ state: "hidden" });
+    await sendPrompt(page);
+    await assertRefusal(page, "The wallet has 5 credits available");
+    await changeWallet(parameters, "POST", "/deposits", { deposit_id: "first", amount: 1000 });
+    await waitUntilResolved();
+    await controlNodes(parameters, "kill", parameters.worker_id);
+    await page.locator("#operator-error", { hasText: "No worker is connected" }).waitFor();
+    const headers = { Authorization: `Bearer ${parameters.api_key}` };
+    for (const url of parameters.router_urls) {
+      while ((await (await fetch(`${url}/v1/service`, { headers })).json()).online_models.length) await page.waitForTimeout(200);
+    }
+    await sendPrompt(page);
+    await assertRefusal(page, "No worker of nobleflow-sim is online");
+    await controlNodes(parameters, "restart", parameters.worker_id);
+    await waitUntilResolved();
+    return {};
   },
 
   async killOwnRouter(page, parameters) {
@@ -302,11 +375,14 @@ export const recoveryScenarios = {
     await controlNodes(parameters, "kill", parameters.ledger_id);
     await send();
     await assertRefusal(page, "The ledger is down");
+    await controlNodes(parameters, "restart", parameters.ledger_id);
+    await page.locator("#notice").waitFor({ state: "hidden", timeout: 60_000 });
     await controlNodes(parameters, "kill", ...parameters.router_ids);
     await send();
-    await assertRefusal(page, "No router answers");
-    await controlNodes(parameters, "restart", parameters.ledger_id, ...parameters.router_ids);
-    await page.locator("#notice").waitFor({ state: "hidden", timeout: 60_000 });
+    await page.locator(".summary", { hasText: "no router answers; check your connection" }).waitFor();
+    await cancelAnswer(page);
+    await controlNodes(parameters, "restart", ...parameters.router_ids);
+    await waitForWithdrawal(page);
     return {};
   },
 
@@ -324,8 +400,10 @@ export const recoveryScenarios = {
     const warning = page.locator("#operator-error");
     await page.locator("[data-state=serving]").nth(2).waitFor();
     await warning.waitFor({ state: "hidden" });
+    await page.locator("#totals div", { hasText: /^Ledgeravailable$/ }).waitFor();
     await controlNodes(parameters, "kill", parameters.ledger_id);
     await warning.filter({ hasText: "The ledger has not answered" }).waitFor();
+    await page.locator("#totals div", { hasText: /^Ledgerdown$/ }).waitFor();
     await controlNodes(parameters, "kill", ...parameters.router_ids);
     await warning.filter({ hasText: "No router answers" }).waitFor();
     return page.locator(".state").allTextContents();

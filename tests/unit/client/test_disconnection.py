@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import gc
 import pickle
-import queue
 import subprocess
 import sys
+import threading
 from functools import partial
 from unittest.mock import Mock
 
@@ -22,6 +22,7 @@ from nobleflow.client import (
     NobleflowError,
     StreamInterruptedError,
     failover,
+    loop_thread,
 )
 from nobleflow.client.openai import create_http_client
 from nobleflow.protocol.errors import RequestError
@@ -307,15 +308,15 @@ def test_only_a_lasting_connection_restarts_the_retry_timeout(monkeypatch, conne
 def interrupt_call(function, *, is_complete=True):
     """Raise in the wait for the loop's thread, as a signal handler does, before or after the operation is complete."""
 
-    class InterruptedQueue(queue.SimpleQueue):
-        def get(self):
+    class InterruptedLock(threading.Semaphore):
+        def acquire(self):
             monkeypatch.undo()
             if is_complete:
-                super().get()
+                super().acquire()
             raise KeyboardInterrupt
 
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(queue, "SimpleQueue", InterruptedQueue)
+        monkeypatch.setattr(loop_thread, "_create_acquired_lock", lambda: InterruptedLock(0))
         with pytest.raises(KeyboardInterrupt):
             function()
 
@@ -389,19 +390,24 @@ async def test_javascript_abort_during_the_backoff_throws_and_is_reported_after_
     assert result == [{"error": "AbortError", "paths": ["/v1/streams/receipt/cancel"] * 2}]
 
 
-@pytest.mark.parametrize(("body_bytes", "expected_seconds"), [(16_000, [6.25]), (128_000, [8, 26])])
+@pytest.mark.parametrize(
+    ("body_bytes", "is_hedged", "expected_seconds"),
+    [(16_000, False, [6.25]), (128_000, False, [8, 26]), (8000, True, [6.125]), (16_000, True, [6.25, 26])],
+)
 class TestShortRetryTimeoutAllowsOneSlowUpload:
-    def test_python(self, monkeypatch, body_bytes, expected_seconds):
+    def test_python(self, monkeypatch, body_bytes, is_hedged, expected_seconds):
         timeouts = []
         monkeypatch.setattr(failover, "time", Mock(monotonic=lambda: sum(timeouts)))
         operation = failover.Failover(failover.RouterPool("http://router.test", 1.2, 3, 2), body_bytes)
         while not timeouts or operation.select_next_router() is not None:
             operation.start_wait()
+            if is_hedged:
+                operation.record_late_hedge("http://router.test", is_refused=False)
             timeouts.append(operation.response_timeout_seconds)
         assert timeouts == expected_seconds
 
-    async def test_javascript(self, body_bytes, expected_seconds):
-        parameters = {"urls": ["http://router.test"], "body_bytes": body_bytes}
+    async def test_javascript(self, body_bytes, is_hedged, expected_seconds):
+        parameters = {"urls": ["http://router.test"], "body_bytes": body_bytes, "is_hedged": is_hedged}
         assert await run_script("disconnection.js", scenario="listAttemptTimeouts", **parameters) == [expected_seconds]
 
 

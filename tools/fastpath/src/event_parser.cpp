@@ -37,7 +37,7 @@ std::optional<std::string_view> take_chunk(std::string_view& data) {
   return content;
 }
 
-bool is_keepalive(std::string_view event) { return event == ": keepalive\n\n" || event == ": keepalive\n"; }
+bool is_keepalive(std::string_view event) { return event == ": keepalive\n\n"; }
 
 EventParser::EventParser(std::vector<std::string> texts, uint32_t word_token_count)
     : texts_(std::move(texts)), word_token_count_(word_token_count) {

@@ -61,8 +61,9 @@ function createSummary(state) {
   return createElement("p", `summary muted${state.end?.isFailure ? " error" : ""}`, ...items);
 }
 
-function describeStatus({ end, isCancelled, isReconnecting, stall, texts }) {
+function describeStatus({ end, isCancelled, isReconnecting, receipt, stall, texts }) {
   if (end) return end.description;
+  if (isReconnecting && !receipt) return "no router answers; check your connection; retrying";
   if (isReconnecting) return "no router can serve it now; retrying";
   if (isCancelled) return "cancelling";
   return stall ?? (texts.length > 0 ? "streaming" : "waiting for tokens");

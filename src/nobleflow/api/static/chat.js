@@ -8,6 +8,7 @@ import { generateKey } from "./nobleflow.js";
 import { createScrollFollower } from "./scrolling.js";
 import { loadValue, saveValue } from "./storage.js";
 import { createTurnState, Turn } from "./turn.js";
+import { Withdrawals } from "./withdrawals.js";
 
 /** Keeps the unsent prompt across reloads, whatever the credentials. */
 export function restoreDraft() {
@@ -24,7 +25,7 @@ export class Chat extends EventTarget {
   #monitor;
   #keepScrolled = createScrollFollower(getElement("conversation"));
   #storageKey;
-  #unansweredStorageKey;
+  #withdrawals;
   #states;
 
   /** Each API key has a conversation of its own, because a receipt is readable only by its wallet. */
@@ -33,7 +34,7 @@ export class Chat extends EventTarget {
     this.#client = client;
     this.#monitor = new ClusterMonitor(client);
     this.#storageKey = `conversation:${apiKey}`;
-    this.#unansweredStorageKey = `unanswered:${apiKey}`;
+    this.#withdrawals = new Withdrawals(client, `withdrawals:${apiKey}`);
     this.#states = loadValue(this.#storageKey, []);
   }
 
@@ -64,8 +65,7 @@ export class Chat extends EventTarget {
     if (!prompt) return;
     const messages = [...this.#states.flatMap(listMessages), { role: "user", content: prompt }];
     const request = { model: getElement("model").value, messages, ...this.requestOptions };
-    // A request that got no answer may have been accepted, so its repetition must name the same stream.
-    const state = this.#takeUnansweredTurn(request) ?? createTurnState(prompt, request, generateKey());
+    const state = createTurnState(prompt, request, generateKey());
     this.#states.push(state);
     getElement("composer").reset();
     showMessage("notice", null);
@@ -87,11 +87,10 @@ export class Chat extends EventTarget {
       try {
         await turn.readAnswer();
       } catch (error) {
-        const message = await describeRefusal(this.#client, state.request, error);
+        const notice = state.isCancelled ? {} : await describeRefusal(this.#client, state.request, error);
         for (const element of elements) element.remove();
-        this.#withdrawTurn(state, error);
-        showMessage("notice", message);
-        this.#monitor.refreshWallet();
+        this.#withdrawTurn(state);
+        this.#monitor.showNotice(notice);
         return;
       } finally {
         this.#saveConversation();
@@ -107,20 +106,12 @@ export class Chat extends EventTarget {
     this.#saveConversation();
   }
 
-  /** Returns the prompt of a request that was not accepted to the composer. */
-  #withdrawTurn(state, error) {
+  /** Returns the prompt of a request without a receipt to the composer. Even a refusal may follow an accepted attempt. */
+  #withdrawTurn(state) {
     this.#states.pop();
-    if (!error.status) saveValue(this.#unansweredStorageKey, [...loadValue(this.#unansweredStorageKey, []), state]);
+    this.#withdrawals.withdrawRequest(state.idempotencyKey).then(() => this.#monitor.refreshWallet());
     const input = getElement("prompt");
     input.value = [state.prompt, input.value].filter(Boolean).join("\n");
-  }
-
-  /** Returns the withdrawn turn with the same question, if it got no definite refusal. A reload may have reset its options. */
-  #takeUnansweredTurn({ model, messages }) {
-    const states = loadValue(this.#unansweredStorageKey, []);
-    const state = states.find(({ request }) => request.model === model && JSON.stringify(request.messages) === JSON.stringify(messages));
-    saveValue(this.#unansweredStorageKey, states.filter((other) => other !== state));
-    return state && createTurnState(state.prompt, state.request, state.idempotencyKey);
   }
 
   #clearConversation() {
@@ -137,11 +128,13 @@ export class Chat extends EventTarget {
 
   #setOpenTurn(turn) {
     this.openTurn = turn;
+    const focusedElement = document.activeElement;
     // Send keeps its position, so the second click of a double click cannot hit Cancel.
     getElement("send").disabled = turn !== null;
     getElement("cancel").hidden = turn === null;
     getElement("new-chat").disabled = turn !== null || this.#states.length === 0;
     getElement("introduction").hidden = this.#states.length > 0;
+    if (focusedElement?.disabled || focusedElement?.hidden) getElement("prompt").focus();
     this.dispatchEvent(new Event("change"));
   }
 }

@@ -49,6 +49,10 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
-export function sleep(milliseconds) {
-  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+/** Returns early if `signal` aborts. */
+export function sleep(milliseconds, signal) {
+  return new Promise((resolve) => {
+    setTimeout(resolve, milliseconds);
+    signal?.addEventListener("abort", resolve);
+  });
 }

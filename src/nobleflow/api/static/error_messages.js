@@ -5,7 +5,7 @@ import { ClusterUnreachableError, StreamInterruptedError } from "./nobleflow.js"
 
 export const WRONG_KEY = "The API key is wrong or revoked. Enter a valid one under Credentials.";
 export const NO_ROUTER = "No router answers. Check your connection, or wait until the service is back.";
-export const NO_LEDGER = "The ledger is down, so no credits can be reserved. Send again in a minute.";
+const NO_LEDGER = "The ledger is down, so no credits can be reserved. Send again in a minute.";
 const RELEASE_ADVICE = "Send again when it has ended, or cancel it in its tab. If that tab was closed, it ends within minutes.";
 // The router that is asked may learn of a revocation this much later than the one that cancelled the answer.
 const REVOCATION_DELAY_MS = 1500;
@@ -14,21 +14,32 @@ export function isTransient(error) {
   return error instanceof ClusterUnreachableError || error.status === 429;
 }
 
-/** Explains why `request` was not accepted. `client` is asked for the cause where the error code leaves it open. */
+/** Returns whether the last attempt ended without a router's response. A proxy's error is none. */
+export function isUnanswered(error) {
+  return error instanceof ClusterUnreachableError && error.cause.code !== "unavailable";
+}
+
+/**
+ * Explains why `request` was refused, as a notice for `ClusterMonitor`. `client` is asked for the cause where the
+ * error code leaves it open.
+ */
 export async function describeRefusal(client, request, error) {
-  if (error.code === "unauthorized") return WRONG_KEY;
+  if (error.code === "unauthorized") return { message: WRONG_KEY };
   if (error.code === "insufficient_balance") return describeBalance(client, request);
-  if (error.code === "concurrency_limit") return "The wallet has too many open answers. Send again when one has ended.";
-  if (error.code === "too_large") return "The conversation is too long for the model. Shorten the prompt, or start a new chat.";
-  if (!isTransient(error)) return `The request was refused: ${error.message}`;
-  const service = await client.fetchJson("/v1/service").catch(() => null);
-  if (!service) return NO_ROUTER;
-  if (!service.is_ledger_available) return NO_LEDGER;
-  if (!service.online_models.includes(request.model)) {
-    return `No worker of ${request.model} is online. Send again later, or choose another model.`;
+  if (error.code === "concurrency_limit") return { message: "The wallet has too many open answers. Send again when one has ended." };
+  if (error.code === "too_large") {
+    return { message: "The conversation is too long for the model. Shorten the prompt, or start a new chat." };
   }
-  if (error.code === "overloaded") return "All workers are busy. Send again in a moment.";
-  return "The routers cannot store a new answer now. Send again in a moment.";
+  if (!isTransient(error)) return { message: `The request was refused: ${error.message}` };
+  const service = await client.fetchJson("/v1/service").catch(() => null);
+  // Only a router that reaches the ledger can read the wallet.
+  if (!service?.is_ledger_available) return { message: service ? NO_LEDGER : NO_ROUTER, isResolved: ({ wallet }) => Boolean(wallet) };
+  const hasWorker = (observation) => observation.service?.online_models.includes(request.model);
+  if (!hasWorker({ service })) {
+    return { message: `No worker of ${request.model} is online. Send again later, or choose another model.`, isResolved: hasWorker };
+  }
+  if (error.code === "overloaded") return { message: "All workers are busy. Send again in a moment." };
+  return { message: "The routers cannot store a new answer now. Send again in a moment." };
 }
 
 /** Explains why an accepted answer cannot be read to its end. */
@@ -67,8 +78,13 @@ export function describeEmptyWallet({ reserved }) {
 
 async function describeBalance(client, { max_tokens: maxTokens }) {
   const wallet = await client.getWallet().catch(() => null);
+  const isResolved = (observation) => observation.wallet?.available >= (maxTokens ?? 1);
+  if (isResolved({ wallet })) return { message: "The credits were held by another answer, and are free now. Send again." };
+  return { message: describeMissingCredits(wallet, maxTokens), isResolved };
+}
+
+function describeMissingCredits(wallet, maxTokens) {
   if (wallet?.balance >= (maxTokens ?? 1)) {
-    if (wallet.available >= (maxTokens ?? 1)) return "The credits were held by another answer, and are free now. Send again.";
     return `${formatCount(wallet.reserved)} of the wallet's ${formatCount(wallet.balance)} credits are held by another answer. ${RELEASE_ADVICE}`;
   }
   const balance = wallet ? `${formatCount(wallet.available)} credits` : "too few credits";

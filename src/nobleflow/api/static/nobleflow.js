@@ -61,9 +61,12 @@ export class NobleflowClient {
     this.#pool.urls = normalizeUrls([...this.#pool.urls, routerUrls]);
   }
 
-  /** Returns a stream that is requested on its first iteration. It is billed once, however often it retries. */
-  createStream(request, { idempotencyKey, signal, onAccept } = {}) {
-    return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, signal, onAccept });
+  /**
+   * Returns a stream that is requested on its first iteration. It is billed once, however often it retries.
+   * With `attemptIndex`, which is 0 unless `idempotencyKey` was sent before, that key counts as a generated one.
+   */
+  createStream(request, { idempotencyKey, attemptIndex, signal, onAccept } = {}) {
+    return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, attemptIndex, signal, onAccept });
   }
 
   /** Returns the tokens that follow the offset `after`, or all of them. */
@@ -76,7 +79,7 @@ export class NobleflowClient {
     return this.#fetchDocument(`/v1/streams/${encodeURIComponent(receipt)}/cancel`, { method: "POST" }, CANCELLATION_HEDGE_AFTER_MS);
   }
 
-  /** Withdraws a request whose receipt never arrived. If a router has accepted it, it ends and is not charged. */
+  /** Withdraws a request with `attemptIndex` whose receipt never arrived. It ends, and is not charged. */
   async withdrawRequest(idempotencyKey) {
     await this.#fetchDocument("/v1/streams/close", buildCloseOptions(idempotencyKey), CANCELLATION_HEDGE_AFTER_MS);
   }
@@ -142,14 +145,14 @@ class Stream {
   // What `readText` had read before it threw.
   #unreturnedTokens = [];
 
-  constructor(pool, { body, idempotencyKey, onAccept, receipt = null, nextOffset = 0, signal }) {
+  constructor(pool, { body, idempotencyKey, attemptIndex = null, onAccept, receipt = null, nextOffset = 0, signal }) {
     this.receipt = receipt;
     this.#receivedCount = nextOffset;
     this.#failover = new Failover(pool, signal, body);
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#body = body;
     this.#idempotencyKey = idempotencyKey ?? generateKey();
-    this.#attemptCount = this.#idempotencyKey === idempotencyKey ? null : 0;
+    this.#attemptCount = this.#idempotencyKey === idempotencyKey ? attemptIndex : 0;
     this.#onAccept = onAccept;
   }
 

@@ -51,6 +51,7 @@ function renderStatus({ routers, totals, stall_seconds: stalls }) {
     "Open streams": formatCount(totals.stream_count),
     "Tokens delivered": formatCount(totals.delivered_token_count),
     Handoffs: formatCount(totals.handoff_count),
+    Ledger: totals.ledger_outage_seconds > 0 ? "down" : "available",
     "Settlement backlog": formatCount(totals.pending_settlement_count),
     "Stall p50": formatDuration(stalls.p50),
     "Stall p99": formatDuration(stalls.p99),

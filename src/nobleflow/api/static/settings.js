@@ -21,9 +21,12 @@ export function loadSettings() {
 
 export function setUpSettingsDialog({ apiKey, adminToken }) {
   const dialog = getElement("settings");
-  getElement("api-key").value = apiKey ?? "";
-  getElement("admin-token").value = adminToken ?? "";
-  getElement("open-settings").addEventListener("click", () => dialog.showModal());
+  getElement("open-settings").addEventListener("click", () => {
+    getElement("api-key").value = apiKey ?? "";
+    getElement("admin-token").value = adminToken ?? "";
+    dialog.showModal();
+  });
+  getElement("close-settings").addEventListener("click", () => dialog.close());
   dialog.addEventListener("submit", () => {
     const parameters = readParameters();
     const [newApiKey, newAdminToken] = ["api-key", "admin-token"].map((id) => getElement(id).value.trim());

@@ -1,7 +1,7 @@
 // One prompt and its answer, from the request to the settlement. It continues from any saved state.
 
 import { sleep } from "./dom.js";
-import { describeStall, describeStreamError, isTransient } from "./error_messages.js";
+import { describeStall, describeStreamError, isTransient, isUnanswered } from "./error_messages.js";
 
 const ASSIGNMENT_POLL_MS = 300;
 const STALL_MS = 1500;
@@ -10,7 +10,7 @@ const MAX_RETRY_MS = 2000;
 
 export function createTurnState(prompt, request, idempotencyKey) {
   const answer = { receipt: null, texts: [], assignments: [], routerChanges: [], stall: null, end: null, advice: null, charge: null };
-  return { prompt, request, model: request.model, idempotencyKey, isCancelled: false, isReconnecting: false, ...answer };
+  return { prompt, request, model: request.model, idempotencyKey, wasSent: false, isCancelled: false, isReconnecting: false, ...answer };
 }
 
 /** The event `change` follows each change of `state`, which is plain JSON. */
@@ -25,21 +25,23 @@ export class Turn extends EventTarget {
     this.state = state;
   }
 
-  /** Reads the answer to its end. Throws only if the request was not accepted. */
+  /** Reads the answer to its end. Throws only if the request is refused or cancelled before its receipt arrives. */
   async readAnswer() {
     const { state } = this;
     this.#followAssignments();
     while (!state.end) {
       this.#connection = new AbortController();
+      if (state.isCancelled && !state.receipt) throw new Error("the request was cancelled before its receipt arrived");
       try {
-        if (state.isCancelled && state.receipt) await this.#client.cancelStream(state.receipt);
+        if (state.isCancelled) await this.#client.cancelStream(state.receipt);
         await this.#readStream(this.#connection.signal);
       } catch (error) {
-        if (!state.receipt) throw error;
         if (error === this.#connection.signal.reason) continue;
+        // A request that got no answer may have been accepted, so it is repeated with its key.
+        if (!state.receipt && !isUnanswered(error)) throw error;
         if (isTransient(error)) {
           this.#update({ isReconnecting: true });
-          await sleep(MAX_RETRY_MS);
+          await sleep(MAX_RETRY_MS, this.#connection.signal);
         } else {
           this.#update({ end: { description: describeStreamError(error), isFailure: true } });
         }
@@ -47,13 +49,10 @@ export class Turn extends EventTarget {
     }
   }
 
-  /**
-   * The reader detaches first, because nothing is charged without one, and returns for the rest after the cancellation.
-   * A request without a receipt may have been accepted already, so its cancellation waits for the receipt.
-   */
+  /** The reader detaches first, because nothing is charged without one, and returns for the rest after the cancellation. */
   cancel() {
     this.#update({ isCancelled: true });
-    if (this.state.receipt) this.#connection.abort();
+    this.#connection.abort();
   }
 
   setAdvice(advice) {
@@ -76,13 +75,14 @@ export class Turn extends EventTarget {
   async #readStream(signal) {
     const { state } = this;
     const onAccept = (receipt) => {
-      this.#update({ receipt, request: null });
+      this.#update({ receipt, request: null, isReconnecting: false });
       this.#followAssignments();
-      if (state.isCancelled) this.cancel();
     };
+    const attemptIndex = Number(state.wasSent);
+    state.wasSent = true;
     const stream = state.receipt
       ? this.#client.resumeStream(state.receipt, { after: state.texts.length - 1, signal })
-      : this.#client.createStream(state.request, { idempotencyKey: state.idempotencyKey, signal, onAccept });
+      : this.#client.createStream(state.request, { idempotencyKey: state.idempotencyKey, attemptIndex, signal, onAccept });
     let reconnectCount = 0;
     for await (const tokens of stream) {
       if (tokens.offset > 0 && (stream.reconnectCount > reconnectCount || state.isReconnecting)) {
