@@ -77,6 +77,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [Half-open clients](half-open-clients.md) | Telling a vanished client from a slow one |
 | [Promises under overload](billing-under-overload.md) | Silent resumes, and three ways to bill a reader that had left |
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |
+| [Clients' event loops](client-event-loops.md) | One Python client under gevent, eventlet, Trio and several asyncio loops |
+| [The web page's unanswered requests](web-page-withdrawals.md) | Keeping a turn, or its cancel, through an outage before the receipt |
 | [Web page](web-page.md) | A conversation that survives reloads, and a Cancel that stops the charge |
 | [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |
 | [llama-server continuation](llama-server-continuation.md) | Continuing a real model from token ids |

@@ -29,7 +29,7 @@ one case, but a retry after a silent router comes only after the SDK's 10-minute
 Both SDKs raise for data with the key `error`. The Responses `error` event therefore carries its documented flat fields
 and a nested `error` too, after `response.failed`. It is not in the journal, so it repeats the last sequence number
 instead of taking one. A cancelled chat completion is an error as well, because both `stop` and `length` would present
-it as complete. Keepalives have no blank line, and no event has an `id`.
+it as complete. No event has an `id`. Until 0.4.0, keepalives also had no blank line, which [lost events](bugs/compat-1-keepalive-hides-next-event.md).
 
 ## Sequence numbers
 They must be the same on every router, but runs of tokens depend on batching, and a replay has other runs than a live

@@ -99,7 +99,7 @@ def refuse_reads(router: Api) -> list[str]:
     """Return the receipts that `router`, which must have a stream service of its own, is asked for from now on."""
     receipts = []
 
-    def refuse_read(receipt: str, wallet_id: str, next_offset: int, sink: StreamSink) -> None:
+    def refuse_read(receipt: str, wallet_id: str, next_offset: int, sink: StreamSink, **_: bool) -> None:
         receipts.append(receipt)
         sink.fail(RequestError("unavailable", "this router is overloaded"))
 
