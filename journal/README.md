@@ -82,6 +82,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [Web page](web-page.md) | A conversation that survives reloads, and a Cancel that stops the charge |
 | [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |
 | [llama-server continuation](llama-server-continuation.md) | Continuing a real model from token ids |
+| [llama-server sampling](llama-sampling.md) | Every option of a volunteer's server, a model's defaults, and seeds |
+| [Loaded weights](llama-weights.md) | Evidence that a server has loaded what its files hold now |
 | [llama-server prefill](llama-server-prefill.md) | Chunk sizes, the prompt cache and slots that share a context |
 | [Volunteers' installation](volunteer-installation.md) | Extras, Windows and pausing |
 | [Reasoning](reasoning.md) | Splitting an answer as llama-server does, without leaving the data plane |

@@ -38,7 +38,7 @@ Short calls also give the worker the steps that the protocol wants. It chooses t
   server, so run the example again after an upgrade. The fake now fails in the same way.
 - `n_predict: 0` still samples one token. A prefill call ignores it.
 - Each call restarts the sampler, so a fixed `seed` would repeat the same random draws every four tokens. The seed is
-  mixed with the context length.
+  mixed with the context length. That was not enough: see [Sampling](llama-sampling.md#seeds).
 - According to its source, a server with a unified cache clears idle slots when another task starts, which would repeat the
   whole prefill at every step. The worker tests for that at start and asks for `--cache-ram 0`.
 

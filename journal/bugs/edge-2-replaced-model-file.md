@@ -1,6 +1,6 @@
 # edge-2: a worker was admitted with the wrong weights
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -24,8 +24,10 @@ notices a restart between two polls.
 
 A server on another machine, or one that the worker's container cannot see, has no process to compare with. So the worker
 also stores the file's digest with the `media_marker`, and refuses another digest under the same marker. A tester (a model)
-proposed that, and also to refuse such a server until the worker has seen it restart. That would stop every remote setup
-after each boot, so it was not built.
+proposed that, and also to refuse such a server until the worker has seen it restart. We first rejected that, because it
+would stop every remote setup after each boot. With the last run's marker stored, it does not, and it is now the rule:
+a hidden server needs a restart after the file's last change, or `--trust-llama-server`.
+[Loaded weights](../llama-weights.md) has the whole rule, the related holes and what remains.
 
 ## Other attempts and options
 
@@ -35,17 +37,10 @@ reference values in the model's entry and a tolerance for each kind of hardware.
 
 ## Test
 
-`tests/unit/worker/test_llama_model.py`: `test_model_file_that_was_replaced_under_a_running_server_is_refused`.
+`tests/integration/llama/test_identity.py`: `test_hidden_server_is_accepted_once_it_has_restarted` and its neighbours.
+`tests/unit/worker/test_llama_model.py`: `test_fingerprint_of_a_remote_server_is_that_of_its_loaded_weights`.
 `tests/integration/test_worker_command.py`: `test_restarted_worker_refuses_a_file_that_was_replaced_under_a_remote_server`.
 
 ## Cost
 
-The `worker` extra needs psutil. A `chmod` of the file also changes its ctime, and so needs a restart of the server.
-
-## What remains
-
-A file that is replaced under a server which the worker cannot see as a process, before the worker's first start in
-that run, or where it keeps no files.
-
-Expected to fail, in `tests/known_issues/test_worker_issues.py`:
-`test_edge_2_fingerprint_of_a_remote_server_is_that_of_its_loaded_weights`.
+The `worker` extra needs psutil. A volunteer with a remote server restarts it once, or gives one option.

@@ -49,16 +49,14 @@ _METADATA_KEYS = {
 _SAMPLER_ALIASES = {"temp": "temperature", "nucleus": "top_p", "typ": "typ_p", "typical": "typ_p", "typical_p": "typ_p"}
 """GGUF metadata may use these names, and a request to the server may not."""
 _WORD_TRIGGER = 1
-_UNGUESSABLE_TEXT = secrets.token_hex(16)
 _FIXED_SETTINGS = {
     "mirostat": 0,
     "logit_bias": [],
     "backend_sampling": False,
     "n_cache_reuse": 0,
-    # An empty grammar or stop list would select the server's own, so both wait for a text that never comes.
+    # An empty grammar would select the server's own, so that one waits for a text that never comes.
     "grammar_lazy": True,
-    "grammar_triggers": [{"type": _WORD_TRIGGER, "value": _UNGUESSABLE_TEXT}],
-    "stop": [_UNGUESSABLE_TEXT],
+    "grammar_triggers": [{"type": _WORD_TRIGGER, "value": secrets.token_hex(16)}],
 }
 
 

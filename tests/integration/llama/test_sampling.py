@@ -74,7 +74,7 @@ async def test_each_call_has_the_settings_of_a_server_without_options(start_serv
     settings = await sampler.sample_tokens(0, [], 1, GenerationRequest(), reuses_cache=False)
     expected_settings = await reference.client.get_default_settings()
     differences = {name for name, value in expected_settings.items() if settings[name] != value}
-    assert differences == {"stop", "grammar_lazy", "grammar_triggers"}
+    assert differences == {"grammar_lazy", "grammar_triggers"}
 
 
 async def test_special_values_and_penalties_give_the_reference_answer_across_a_handoff(start_server, start_worker):
