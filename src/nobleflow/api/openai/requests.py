@@ -107,7 +107,6 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     prompt_cache_options: Any = None
     prompt_cache_retention: str | None = None
     safety_identifier: str | None = None
-    service_tier: str | None = None
     user: str | None = None
 
     def validate_features(self) -> None:
