@@ -47,9 +47,13 @@ def find_server_process(url: str, model_path: str) -> ServerProcess | None:
     port = parts.port or {"https": 443}.get(parts.scheme, 80)
     if not (addresses := _list_local_addresses(parts.hostname)):
         return None
+    try:
+        connections = psutil.net_connections("tcp")
+    except psutil.AccessDenied:  # macOS lists them only for root.
+        return None
     listener_pids = {
         connection.pid
-        for connection in psutil.net_connections("tcp")
+        for connection in connections
         if connection.status == psutil.CONN_LISTEN
         and connection.laddr
         and connection.laddr.port == port
