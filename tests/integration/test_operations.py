@@ -1,6 +1,7 @@
 """The operator's commands and routes, on running clusters."""
 
 import signal
+import zlib
 
 import aiohttp
 import pytest
@@ -9,9 +10,11 @@ from prometheus_client.parser import text_string_to_metric_families
 from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_api_key, sign_worker_credential
+from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.protocol.ledger import RevokeSegment
 from nobleflow.protocol.worker import SPARE_FRAME
 from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, build_done
+from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
 from tests.support import wait_until
 
 
@@ -210,11 +213,21 @@ async def test_force_close_succeeds_before_the_leader_notices_that_its_followers
     leader = await probe.find_leader(stream)
 
     await cluster.kill([router for router in cluster.routers if router is not leader])
-    path = f"/admin/segments/{stream.receipt}/force-close"
+    follower_ids = ",".join(router.node_id for router in cluster.routers if router is not leader)
+    path = f"/admin/segments/{stream.receipt}/force-close?powered_off={follower_ids}"
     timeout = aiohttp.ClientTimeout(total=30)
     response = await probe.send_request("POST", path, token=cluster.admin_token, router=leader, timeout=timeout)
 
     assert response.document.get("outcome") == "closing", response
+
+
+async def revoke_segment(probe: Probe, stream: Stream) -> None:
+    """Return once the first router has the revocation."""
+    cluster = probe.cluster
+    segment_id = parse_receipt(stream.receipt).segment_id
+    await cluster.ledger_client.execute(RevokeSegment(segment_id))
+    path = cluster.routers[0].data_directory / "process-0" / "revocations"
+    await wait_until(lambda: path.exists() and segment_id.hex().encode() in zlib.decompress(path.read_bytes()))
 
 
 async def test_repeated_force_close_succeeds_in_every_later_state(probe: Probe) -> None:
@@ -229,8 +242,10 @@ async def test_repeated_force_close_succeeds_in_every_later_state(probe: Probe) 
         report = await probe.get_document(f"/admin/segments/{stream.receipt}", token=cluster.admin_token)
         return any(member[field] == value for member in report["members"])
 
-    # Without the ledger, the forced leader cannot settle, so the segment stays open.
-    await cluster.kill([*cluster.routers[1:], *cluster.ledger_nodes])
+    # The ledger fails after the command's first step. The forced leader cannot settle, so the segment stays open.
+    await cluster.kill(cluster.routers[1:])
+    await revoke_segment(probe, stream)
+    await cluster.kill(cluster.ledger_nodes)
     await wait_for_router_states(probe, {"router-0": "unready", "router-1": "down", "router-2": "down"})
     assert await force_close() == "closing"
     await wait_until(lambda: has_member("is_leader", True))

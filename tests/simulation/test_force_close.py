@@ -5,6 +5,8 @@ from random import Random
 import pytest
 
 from nobleflow.ledger.rules import apply_operation
+from nobleflow.router.segment_admin import LEADER_WAIT_SECONDS
+from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.workloads import add_small_worker, build_cluster, start_random_client
 
 
@@ -38,3 +40,19 @@ def test_no_reservation_of_a_forced_segment_stays_open(seed):
 
     states = [record.state for record in ledger.state.receipts.values() if record.receipt.startswith(segment_ids)]
     assert states and "reserved" not in states
+
+
+def test_member_stays_alive_for_the_command_while_any_other_router_reaches_it():
+    """The command refuses while a member is alive and does not answer."""
+    cluster = SimulatedCluster(router_count=5).start()
+    operator_router, relay, member, *_ = cluster.routers
+    cluster.isolate_router(member, [router for router in cluster.routers if router is not relay])
+    peer = operator_router.processes[0]._membership.get_peer(member.processes[0].info.process_id)
+    cluster.advance_time(LEADER_WAIT_SECONDS - 1)
+    for _ in range(100):
+        cluster.advance_time(0.2)
+        assert peer.is_alive
+
+    member.kill(is_power_loss=True)
+
+    cluster.run_until(lambda: not peer.is_alive, timeout_seconds=LEADER_WAIT_SECONDS)

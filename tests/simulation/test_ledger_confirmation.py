@@ -188,7 +188,6 @@ def test_confirmation_of_an_earlier_recovery_does_not_count():
 
 
 def test_leader_proposes_no_change_while_its_generation_is_unrecorded():
-    """propose_while_unrecorded"""
     cluster = ConfigurationCluster()
     a, b, _, d, *_ = cluster.nodes
     cluster.ledger.accepts_operations = False

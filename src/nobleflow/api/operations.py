@@ -112,8 +112,10 @@ class SegmentReport(Struct):
 
 class ForceCloseResult(Struct):
     segment_id: str
-    outcome: Literal["closing", "released", "already_closed"]
+    outcome: Literal["needs_confirmation", "closing", "released", "already_closed"]
     released_reservation_count: int = 0
+    missing_router_ids: list[str] = []
+    """The routers of the members that do not answer, which must be powered off."""
 
 
 class WorkerConnectionStatus(Struct):

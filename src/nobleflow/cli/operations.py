@@ -153,17 +153,26 @@ def show_segment(admin: AdminAccess, segment: SegmentArgument, as_json: JsonOpti
 def force_close_segment(
     admin: AdminAccess, segment: SegmentArgument, force: ForceOption = False, as_json: JsonOption = False
 ) -> None:
-    """End the streams of a segment whose unreachable members are lost for good.
+    """End the streams of a segment whose missing members are powered off.
 
+    The command names those members and asks you to confirm that they are off, which --force does for you.
     The best remaining copy interrupts its open streams and settles them. With no copy, the reservations are released.
     """
-    client = AdminClient(admin)
-    path = _build_segment_path(segment)
-    if not force:
-        members = client.send_request("GET", path, SegmentReport).members
-        phases = ", ".join(f"{member.router_id!r} is {member.phase}" for member in members)
-        typer.confirm(f"{phases}. Will the unreachable members never return with their disks?", abort=True, err=True)
-    result = client.send_request("POST", f"{path}/force-close", ForceCloseResult, FORCE_CLOSE_TIMEOUT_SECONDS)
+    client, path = AdminClient(admin), f"{_build_segment_path(segment)}/force-close"
+    result = client.send_request("POST", path, ForceCloseResult, FORCE_CLOSE_TIMEOUT_SECONDS)
+    while result.outcome == "needs_confirmation":
+        question = "Interrupt the segment's open streams?"
+        if missing_ids := result.missing_router_ids:
+            typer.echo(
+                f"Missing members: {', '.join(missing_ids)}. They must be powered off, not paused or cut off, "
+                "or a stream can get two endings.",
+                err=True,
+            )
+            question = "Are they powered off, and should the segment's open streams be interrupted?"
+        if not force:
+            typer.confirm(question, abort=True, err=True)
+        confirmed_path = f"{path}?powered_off={quote(','.join(missing_ids), safe='')}"
+        result = client.send_request("POST", confirmed_path, ForceCloseResult, FORCE_CLOSE_TIMEOUT_SECONDS)
     print_record(result, as_json=as_json)
 
 

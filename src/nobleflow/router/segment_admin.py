@@ -3,6 +3,9 @@
 import asyncio
 import re
 import time
+from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from nobleflow.api.authentication import authorize_admin
 from nobleflow.api.context import ApiContext
@@ -12,6 +15,7 @@ from nobleflow.api.operations import ForceCloseResult, SegmentMember, SegmentRep
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, Route
 from nobleflow.journal.tombstones import SerialSet, build_serial_set
+from nobleflow.journal.voter_configuration import decode_configuration
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
     SEGMENT_ID_BYTES,
@@ -21,7 +25,7 @@ from nobleflow.protocol.identifiers import (
     get_segment_serial,
     parse_receipt,
 )
-from nobleflow.protocol.ledger import ListReceipts, ReleaseSegment
+from nobleflow.protocol.ledger import ListReceipts, RecordGeneration, ReleaseSegment, RevokeSegment
 from nobleflow.router.peer_calls import (
     ForceCloseSegment,
     GetInventory,
@@ -57,8 +61,7 @@ class SegmentAdminApi:
     async def _inspect_segment(self, request: Request) -> Response:
         authorize_admin(request)
         segment_id = await self._resolve_segment_id(request.path_parameters["segment"])
-        infos = self._context.process, *(peer.info for peer in self._membership.list_peers())
-        router_ids = {info.process_id: info.router_id for info in infos}
+        router_ids = self._get_router_ids()
         members = [
             SegmentMember(
                 router_id=router_ids.get(process_id),
@@ -73,10 +76,15 @@ class SegmentAdminApi:
     async def _force_close_segment(self, request: Request) -> Response:
         authorize_admin(request)
         segment_id = await self._resolve_segment_id(request.path_parameters["segment"])
-        return build_json_response(await self.force_close(segment_id))
+        powered_off = request.head.query.get("powered_off")
+        powered_off_ids = None if powered_off is None else powered_off.split(",")
+        return build_json_response(await self.force_close(segment_id, powered_off_ids))
 
-    async def force_close(self, segment_id: SegmentId) -> ForceCloseResult:
-        """Raise RequestError, and change nothing, while the segment has a quorum or a running process is silent."""
+    async def force_close(self, segment_id: SegmentId, powered_off_ids: Collection[str] | None) -> ForceCloseResult:
+        """Change nothing unless `powered_off_ids`, the operator's confirmation, has every router of a missing member.
+
+        Raise RequestError while the segment has a quorum, a running process is silent, or the ledger does not answer.
+        """
         start_time = time.monotonic()
         running_ids: set[ProcessId] = set()
         while True:
@@ -96,21 +104,46 @@ class SegmentAdminApi:
             # A leader that answers alone may have lost its followers a moment ago, and a follower its leader.
             if (has_leader and len(copies) > 1) or (has_waited and (has_leader or follows_silent_leader)):
                 raise RequestError("invalid", f"segment_id={segment_id.hex()} has a quorum and will close by itself")
-            if has_waited:
+            if has_waited or powered_off_ids is None:
                 break
             await asyncio.sleep(_POLL_SECONDS)
+        missing_ids = await self._list_missing_routers(segment_id, members.keys(), answers.keys())
+        if powered_off_ids is not None:
+            self._check_silent_routers(missing_ids, answers.keys(), running_ids)
+        if powered_off_ids is None or not set(missing_ids).issubset(powered_off_ids):
+            return ForceCloseResult(segment_id.hex(), "needs_confirmation", missing_router_ids=missing_ids)
+        return replace(await self._close_with_copies(segment_id, copies), missing_router_ids=missing_ids)
+
+    async def _list_missing_routers(
+        self, segment_id: SegmentId, member_ids: Collection[ProcessId], answered_ids: Collection[ProcessId]
+    ) -> list[str]:
+        """The ledger knows the present members even if only former ones answer."""
+        missing_ids = set(filter(None, member_ids))
+        if not self._is_revoked(segment_id):
+            record = await call_ledger(self._context, RecordGeneration(segment_id, 0))
+            missing_ids.update(decode_configuration(record.configuration).member_ids if record.configuration else ())
+        router_ids = self._get_router_ids()
+        return sorted({router_ids.get(key, f"unknown-{key:x}") for key in missing_ids.difference(answered_ids)})
+
+    def _check_silent_routers(
+        self, missing_ids: Collection[str], answered_ids: Collection[ProcessId], running_ids: Collection[ProcessId]
+    ) -> None:
+        """Heartbeats are relayed, so a peer is alive here while any router that this one reaches can reach it."""
+        peers = self._membership.list_peers()
+        running = [peer.info for peer in peers if peer.is_alive or peer.info.process_id in running_ids]
         if silent_router_ids := {
-            peer.info.router_id
-            for peer in self._membership.list_peers()
-            if peer.info.process_id not in answers and (peer.is_alive or peer.info.process_id in running_ids)
+            info.router_id
+            for info in (self._context.process, *running)
+            if info.process_id not in answered_ids or info.router_id in missing_ids
         }:
             message = f"router_ids={sorted(silent_router_ids)} are running and did not answer; nothing was changed"
             raise RequestError("unavailable", message)
-        return await self._close_with_copies(segment_id, copies)
 
     async def _close_with_copies(self, segment_id: SegmentId, copies: dict[ProcessId, SegmentCopy]) -> ForceCloseResult:
         best_id = next((key for key, copy in copies.items() if copy.has_archive), select_best_copy(copies))
         if best_id is not None:
+            if not self._is_revoked(segment_id):  # Before any stream ends, so that no member is confirmed afterwards.
+                await call_ledger(self._context, RevokeSegment(segment_id))
             if await self._caller.call_processes([best_id], ForceCloseSegment(segment_id)) == [None]:
                 raise RequestError("unavailable", "the member with the best copy did not answer")
             return ForceCloseResult(segment_id.hex(), "closing")
@@ -123,6 +156,13 @@ class SegmentAdminApi:
         if not any(copy.log_position for copy in copies.values()):
             await self._caller.call_processes(self._list_alive_ids(), StoreTombstones(build_serial_set([segment_id])))
         return ForceCloseResult(segment_id.hex(), "released", released_count)
+
+    def _is_revoked(self, segment_id: SegmentId) -> bool:
+        return segment_id in self._context.revocations.released_segment_ids
+
+    def _get_router_ids(self) -> dict[ProcessId, str]:
+        infos = self._context.process, *(peer.info for peer in self._membership.list_peers())
+        return {info.process_id: info.router_id for info in infos}
 
     def _list_alive_ids(self) -> list[ProcessId]:
         peers = self._membership.list_peers()
