@@ -1,6 +1,6 @@
 # limits-2: behind a proxy, a transport's call that is aborted before its response is not cancelled
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to admission and closes (a model).
 
@@ -16,12 +16,15 @@ JavaScript cannot tell an abort from the SDK's timeout. After a call's only atte
 once, which a retry within 2 s revokes.
 
 **Test.** `test_call_that_ends_while_a_proxy_has_its_response_is_cancelled`, with both real transports, and
-`test_transport_call_that_is_aborted_before_its_response_releases_its_credits`. The second is the former expected
-failure, whose simulated client now sends the report.
+`test_transport_call_that_is_aborted_before_its_response_releases_its_credits`.
 
 **Cost.** One request and one lookup in the ledger for each such call. Closing the Python client waits up to 1 s for
 reports. A JavaScript retry that needs over 2 s after its first attempt has timed out pays for that attempt's tokens too.
 
-**What remains.** The few tokens that the proxy had read are still charged, as they are without the transport. A router
-sees the same packets whether or not the proxy passed them on, so waiving them on the client's report would make any
-answer free. Expected to fail: `test_limits_2_transport_call_that_is_aborted_before_its_response_pays_nothing`.
+**The second fix.** The tokens that the proxy had read were still charged, because waiving them on the client's word would make
+any answer free. The wallet's refund budget now bounds that, so [a report by key refunds the charge](../callers-without-a-receipt.md).
+
+**Its tests.** `tests/simulation/test_callers_without_receipt.py`, and on real processes behind a proxy that discards the response,
+`test_call_whose_whole_answer_is_lost_in_a_proxy_pays_nothing` and the three tests around it in `test_transport_billing.py`.
+
+**What remains.** A client that sends no report pays for what the proxy read.

@@ -1,6 +1,6 @@
 # unread-5: a leader billed its own pause to clients that had left
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of a recorded load under faults (a model).
 
@@ -11,15 +11,15 @@ Status: open
 backlog before either. [record-3](record-3-departed-reader-after-pause.md) had covered only new readers.
 
 **Fix.** Before it handles a message, a process checks whether it has not run for 1 s. If so, all its readers are
-verified again. Nothing else was tried.
+verified again.
 
 **Test.** `test_leader_verifies_its_readers_after_its_own_pause`. Without the fix, a client that got 21 tokens pays for
 101.
 
 **Cost.** After such a pause, tokens wait for a round trip to the client, and workers send their backlog again.
 
-**What remains.** A shorter pause is still billed. A busy process often does not run for a few tenths of a second, and
-verifying all its readers each time would add to its overload. Expected to fail:
-`test_unread_5_leader_does_not_bill_its_short_pause_to_a_reader_that_left`, with 33 tokens charged for 21.
+**The second fix.** A pause below 1 s was still billed: 33 tokens for 21 in the simulator, and 31 for 10 after a `SIGSTOP` of 0.4 s.
+The leader now [checks its readers after 0.1 s](../verification-after-pauses.md). For local readers it looks for a pending FIN, as a
+tester (a model) had proposed.
 
-A tester (a model) proposed to verify only local readers with a pending FIN. That was not tried.
+**Its tests.** `tests/simulation/test_short_pauses.py`, and `tests/integration/test_leader_pauses.py` on real processes.
