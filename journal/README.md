@@ -13,6 +13,9 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [Admission](admission.md) | A slot before the reservation, fair shares between wallets, and streams without a reader |
 | [Slot acquisition](slot-acquisition.md) | One state machine that finds a slot for every purpose |
 | [Undelivered answers](billing-undelivered-answers.md) | Charging nothing to a caller that got neither text nor a receipt |
+| [The caller's state machine](caller-state-machine.md) | Three transition tables instead of twelve booleans, and their comparison with the old class |
+| [Callers without a receipt](callers-without-a-receipt.md) | Refunding what only a proxy has read, on the client's word and within a budget |
+| [Readers after a pause](verification-after-pauses.md) | Noticing a close after 0.1 s without feeding an overload |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [The cost of standbys](standby-cost.md) | What standbys cost other streams |

@@ -53,7 +53,7 @@ CPU time of one call on a warm cache, in nanoseconds. The trees alternated three
 An ordinary stream consults no table once it is billed. Most of the gain is from scanning the subscriptions once instead of
 three times. It is a few microseconds of a request, too little for a benchmark to show.
 
-**A wrong guess.** The review expected 150 lines fewer. The tables and their enums made the code about 170 lines longer.
+**A wrong guess.** The review expected 150 lines fewer. The tables and their enums made the code 210 lines longer.
 
 ## Key and close policies
 
