@@ -64,6 +64,7 @@ async def test_holders_beyond_a_partition_serve_nothing_although_one_counts_as_r
         await cluster.kill([deleting])
         await cluster.restart(retired)
         await wait_until_serving(probe, retired)
+        await asyncio.sleep(5)  # It catches up with its peer and the ledger, so it has no reason to doubt its copy.
     partition = await cluster.partition([retired, other], "peers")
     if has_returned:
         await cluster.restart(deleting)
