@@ -1,6 +1,6 @@
 """Damages every page of a small ledger in turn, and compares all answers with those of an intact copy.
 
-    python -m benchmarks.page_faults.sweep DIRECTORY postgres pg_xact sqlite sqlite-wal
+    python -m benchmarks.page_faults.sweep DIRECTORY postgres catalogs pg_xact sqlite sqlite-wal
 
 A trial zeroes one page, flips one of its bits, or restores an earlier version of it. Each fault has two trials. In
 one, new rows and a vacuum come first, which is when the damage spreads. The exit code is 1 after a wrong answer.
@@ -65,10 +65,10 @@ async def _read_answers(target: Target, fault: Fault | None, writes_first: bool)
 async def _vacuum_database(database: Database) -> None:
     """A failed vacuum is no answer to a client."""
     if database.dsn:
-        connection = await asyncpg.connect(database.dsn)
-        with contextlib.suppress(asyncpg.PostgresError, TimeoutError):
+        with contextlib.suppress(asyncpg.PostgresError, OSError), contextlib.ExitStack() as stack:
+            connection = await asyncpg.connect(database.dsn)
+            stack.callback(connection.terminate)
             await connection.execute("VACUUM", timeout=VACUUM_TIMEOUT_SECONDS)
-        connection.terminate()
 
 
 async def run_sweep(directory: Path, names: list[str], sample_size: int | None) -> bool:

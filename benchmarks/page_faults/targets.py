@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import signal
@@ -22,6 +23,9 @@ WAL_HEADER_BYTES, WAL_FRAME_BYTES = 32, 24 + BLOCK_BYTES
 LIST_FILES = """SELECT oid::regclass::text, relfilenode FROM pg_class WHERE relkind IN ('r', 'i', 'S')
                 AND relnamespace::regnamespace::text IN ('public', 'mirror', 'commit_log')
                 AND relname NOT LIKE 'schema_versions%'"""
+LIST_CATALOGS = """SELECT relname, pg_relation_filenode(oid) FROM pg_class
+                   WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind IN ('r', 'i') AND NOT relisshared"""
+COMMIT_LOG_PATH = "data/pg_xact/0000"
 SKIP_TRANSACTION_IDS = "DO $$ BEGIN FOR i IN 1..12000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$"
 
 Pages = dict[tuple[str, str, int], bytes]
@@ -113,11 +117,11 @@ async def open_sqlite_frames(directory: Path, _: int) -> AsyncIterator[Target]:
 
 @contextlib.asynccontextmanager
 async def open_commit_log(directory: Path, port: int) -> AsyncIterator[Target]:
-    """The blocks of `pg_xact`. A stale block is one from before any of the workload's transactions."""
-    source, versions = directory / "source", []
+    """The blocks of `pg_xact`. The flipped bits are those that mark the commits of the workload."""
+    source, versions, transaction_ids = directory / "source", [], []
 
     def read_blocks() -> Pages:
-        return read_pages("pg_xact", source, "data/pg_xact/0000", BLOCK_BYTES)
+        return read_pages("pg_xact", source, COMMIT_LOG_PATH, BLOCK_BYTES)
 
     with run_standalone_postgres(source, port, SERVER_PARAMETERS) as dsn:
         database = Database(source, dsn)
@@ -128,13 +132,19 @@ async def open_commit_log(directory: Path, port: int) -> AsyncIterator[Target]:
                 await database.run_sql("CHECKPOINT")
                 versions.append(read_blocks())
                 await session.run_steps([step, [], []])  # Routers send four empty requests per second.
-    faults = {fault for old_blocks in versions for fault in generate_faults(old_blocks, read_blocks())}
+                transaction_ids += await database.run_sql("SELECT xmin::text::int FROM totals WHERE shard = 0")
+    blocks = read_blocks()
+    faults = {fault for old in versions for fault in generate_faults(old, blocks) if fault.kind != "flipped bit"}
+    data = b"".join(blocks.values())
+    for (transaction_id,) in transaction_ids:
+        offset, index = divmod(transaction_id, 4)
+        faults.add(Fault("flipped bit", "pg_xact", COMMIT_LOG_PATH, offset, bytes([data[offset] ^ 1 << 2 * index])))
     yield build_directory_target(source, sorted(faults), port)
 
 
 @contextlib.asynccontextmanager
-async def open_postgres_pages(directory: Path, port: int) -> AsyncIterator[Target]:
-    """The pages of the tables, their maps, the indexes and the sequences."""
+async def open_postgres_pages(directory: Path, port: int, *, damages_catalogs: bool = False) -> AsyncIterator[Target]:
+    """The pages of the tables, their maps, the indexes and the sequences, or those that changed in the catalogs."""
     with run_standalone_postgres(directory, port, SERVER_PARAMETERS) as dsn:
         server, prefix = Database(directory, dsn), dsn.rpartition("/")[0]
 
@@ -153,16 +163,21 @@ async def open_postgres_pages(directory: Path, port: int) -> AsyncIterator[Targe
 
         await server.run_sql("CREATE DATABASE source")
         source, source_directory, versions = Database(directory, f"{prefix}/source"), await get_directory("source"), []
-        for phase in (0, 1):
-            await write_steps(source, build_writes(phase))
+        for steps in (None, build_writes(0), build_writes(1)):
+            if steps:
+                await write_steps(source, steps)
             await source.run_sql("VACUUM")
             await source.run_sql("CHECKPOINT")
             versions.append({})
-            for name, file_node in await source.run_sql(LIST_FILES):
-                for fork in ("", "_vm", "_fsm"):
+            for name, file_node in await source.run_sql(LIST_CATALOGS if damages_catalogs else LIST_FILES):
+                for fork in ("",) if damages_catalogs else ("", "_vm", "_fsm"):
                     if (source_directory / (path := f"{file_node}{fork}")).exists():
                         versions[-1] |= read_pages(name + fork, source_directory, path, POSTGRES_PAGE_BYTES)
-        yield Target(list(generate_faults(*versions)), open_copy)
+        initial_pages, old_pages, pages = versions
+        if damages_catalogs:
+            old_pages = initial_pages
+            pages = {key: page for key, page in pages.items() if page != initial_pages.get(key)}
+        yield Target(list(generate_faults(old_pages, pages)), open_copy)
 
 
 async def _end_deadlocked_backends(server: Database) -> None:
@@ -179,6 +194,7 @@ async def _end_deadlocked_backends(server: Database) -> None:
 
 TARGETS = {
     "postgres": open_postgres_pages,
+    "catalogs": functools.partial(open_postgres_pages, damages_catalogs=True),
     "pg_xact": open_commit_log,
     "sqlite": open_sqlite_pages,
     "sqlite-wal": open_sqlite_frames,

@@ -236,10 +236,10 @@ async def test_frozen_rows_need_no_record_of_their_commits(server, ledger, monke
         await ledger.execute(RevokeKey("alice", f"key-{index}"))
     with contextlib.closing(server.database.create_storage()) as storage:
         await storage.merge_partitions()
-        assert len(await server.database.run_sql("TABLE commit_log.block_commits")) == 2
+        assert len(await server.database.run_sql("TABLE commit_log.blocks")) == 2
         monkeypatch.setattr(postgres_commit_log, "MAX_UNFROZEN_AGE", 1000)
         await storage.merge_partitions()
-    assert await server.database.run_sql("TABLE commit_log.block_commits") == []
+    assert await server.database.run_sql("TABLE commit_log.blocks") == []
     await server.database.run_sql("VACUUM FREEZE")  # For the catalogs.
     server.write_pages(server.directory / "data/pg_xact/0000")
 
