@@ -264,7 +264,7 @@ class RouterCore:
     def check_timeouts(self) -> None:
         """Call it again after `compute_timer_delay`."""
         tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
-        self._detect_pause(now)
+        self._detect_pause(now, is_timer=True)
         if not tick_seconds:
             self._check_timeouts(self._checked_at)
             self._send_messages()
@@ -441,7 +441,7 @@ class RouterCore:
 
     def _read_input(self) -> None:
         now = self._clock.monotonic()
-        self._detect_pause(now)
+        self._detect_pause(now, is_timer=True)
         self._pacer.start_tick(self._ticks.tick_seconds, now)
         if tick_seconds := self._ticks.tick_seconds:
             self._host.read_worker_sockets()
@@ -526,8 +526,8 @@ class RouterCore:
         loads = self._build_load(), *(peer.load for peer in peers if peer.is_alive)
         return not any(load.stream_count for load in loads)
 
-    def _detect_pause(self, now: float) -> None:
-        if (pause := self._pauses.detect_pause(now)) is Pause.LONG:
+    def _detect_pause(self, now: float, *, is_timer: bool) -> None:
+        if (pause := self._pauses.detect_pause(now, is_timer=is_timer)) is Pause.LONG:
             self._resumed_at = now
         self._leader_context.awaits_revocations = (
             now < self._resumed_at + LEDGER_TIMEOUT_SECONDS
@@ -543,7 +543,7 @@ class RouterCore:
 
     def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Any]) -> None:
         now = self._clock.monotonic()
-        self._detect_pause(now)
+        self._detect_pause(now, is_timer=False)
         for message in messages:
             message_type = type(message)
             if message_type in _LEADER_TYPES:

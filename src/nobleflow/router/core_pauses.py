@@ -14,8 +14,8 @@ LONG_PAUSE_SECONDS = 1.0
 
 
 class Pause(Enum):
-    BUSY = auto()
-    """The process was late because of its own work, to which a verification of remote readers would add."""
+    LATE = auto()
+    """The process ran, but its event loop was late. A verification of remote readers would add to that load."""
     STOPPED = auto()
     """The process did not run: it was stopped, blocked or without a CPU."""
     LONG = auto()
@@ -27,15 +27,18 @@ class PauseDetector:
         self.restart_measurement()
 
     def restart_measurement(self) -> None:
-        self._ran_at, self._cpu_seconds = self._clock.monotonic(), self._clock.thread_time()
+        self._ran_at = self._polled_at = self._clock.monotonic()
+        self._cpu_seconds = self._clock.thread_time()
 
-    def detect_pause(self, now: float) -> Pause | None:
-        """Return the pause since the previous call. A process that is on time calls this at least twice in a tick."""
-        cpu_seconds = self._clock.thread_time()
+    def detect_pause(self, now: float, *, is_timer: bool) -> Pause | None:
+        """Only a timer shows that the event loop has polled the clients' sockets. Two are due in each tick."""
+        cpu_seconds, unpolled_seconds = self._clock.thread_time(), now - self._polled_at
         elapsed_seconds, busy_seconds = now - self._ran_at, cpu_seconds - self._cpu_seconds
         self._ran_at, self._cpu_seconds = now, cpu_seconds
-        if elapsed_seconds <= MAX_BILLED_PAUSE_SECONDS:
+        if is_timer:
+            self._polled_at = now
+        if unpolled_seconds <= MAX_BILLED_PAUSE_SECONDS:
             return None
         if elapsed_seconds > LONG_PAUSE_SECONDS:
             return Pause.LONG
-        return Pause.STOPPED if elapsed_seconds - busy_seconds > MAX_BILLED_PAUSE_SECONDS else Pause.BUSY
+        return Pause.STOPPED if elapsed_seconds - busy_seconds > MAX_BILLED_PAUSE_SECONDS else Pause.LATE

@@ -1,0 +1,53 @@
+"""A process tells a late event loop from a time in which it did not run."""
+
+import pytest
+
+from nobleflow.router.core_pauses import Pause, PauseDetector
+
+
+class FakeClock:
+    def __init__(self):
+        self.now = self.cpu_seconds = 0.0
+
+    def monotonic(self):
+        return self.now
+
+    def thread_time(self):
+        return self.cpu_seconds
+
+
+def detect_pauses(*steps):
+    """Each step is the elapsed seconds, the CPU seconds among them, and whether a timer ends it."""
+    clock = FakeClock()
+    detector, pauses = PauseDetector(clock), []
+    for elapsed_seconds, cpu_seconds, is_timer in steps:
+        clock.now += elapsed_seconds
+        clock.cpu_seconds += cpu_seconds
+        pauses.append(detector.detect_pause(clock.now, is_timer=is_timer))
+        if pauses[-1]:
+            detector.restart_measurement()
+    return pauses
+
+
+@pytest.mark.parametrize("is_timer", [False, True])
+@pytest.mark.parametrize(
+    ("elapsed_seconds", "cpu_seconds", "expected_pause"),
+    [
+        (0.09, 0, None),
+        (0.11, 0, Pause.STOPPED),
+        (0.5, 0.45, Pause.LATE),
+        (0.5, 0.35, Pause.STOPPED),
+        (1.1, 0, Pause.LONG),
+        (1.1, 1.1, Pause.LONG),
+    ],
+)
+def test_one_gap_is_classified_by_its_length_and_its_cpu_time(elapsed_seconds, cpu_seconds, expected_pause, is_timer):
+    assert detect_pauses((elapsed_seconds, cpu_seconds, is_timer)) == [expected_pause]
+
+
+def test_many_short_steps_without_a_timer_make_the_loop_late_but_are_never_a_long_pause():
+    assert detect_pauses(*[(0.04, 0.01, False)] * 30) == [None, None, Pause.LATE] * 10
+
+
+def test_timers_that_are_on_time_are_no_pause():
+    assert detect_pauses(*[(0.04, 0, False), (0.04, 0, True)] * 30) == [None] * 60
