@@ -200,6 +200,18 @@ async def test_two_versions_of_the_same_age_are_not_repaired_until_an_operator_s
     assert (await ledger.get_wallets(["alice"]))[0].balance == 100
 
 
+async def test_stale_catalog_stops_the_service_instead_of_hiding_a_partition(server, ledger):
+    await ledger.execute(build_reserve(age_seconds=7200))
+    stale_pages = (path := await server.get_file("pg_inherits_parent_index")).read_bytes()
+    await ledger.execute(reserve := build_reserve())
+    server.write_pages(path, stale_pages)
+
+    with contextlib.closing(server.database.create_storage()) as storage:
+        await storage.open()
+        with pytest.raises(DamageError):
+            await storage.run_transaction(StateKeys(receipts={decode_receipt(reserve.receipt)}), lambda _: None)
+
+
 async def test_read_error_counts_as_damage_of_its_file():
     with pytest.raises(DamageError) as caught:
         async with translate_errors(None, lambda: None):

@@ -277,6 +277,19 @@ async def test_terminated_database_connections_lose_and_double_nothing(database,
         await traffic.stop_and_audit()
 
 
+@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+async def test_service_repairs_a_row_that_only_a_writer_process_reads(database, start_service, allocate_port):
+    port, wallet_ids = allocate_port(), [f"wallet-{index}" for index in range(100)]
+    start_service(port)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        await client.create_wallets(["hot", *wallet_ids], 10_000)
+        await database.run_sql("DELETE FROM wallets WHERE wallet_id = 'hot'")
+        # A child commits the shard with the most operations.
+        reserves = [build_reserve(wallet_id=wallet_id) for wallet_id in wallet_ids + ["hot"] * 300]
+
+        assert {result.status for result in await asyncio.gather(*map(client.execute, reserves))} == {"reserved"}
+
+
 async def test_settlement_that_the_database_refuses_is_repeated_after_the_repair(ledger, database, monkeypatch, caplog):
     monkeypatch.setattr("nobleflow.ledger.client.REFUSAL_RETRY_SECONDS", 0.05)
     await ledger.execute(reserve := build_reserve(10))
