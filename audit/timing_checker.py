@@ -33,6 +33,7 @@ REATTACH_SECONDS = 3
 FAULT_AFTERMATH_SECONDS = 5
 UNREACHABLE_KINDS = {"kill", "power_loss", "frozen_power_loss", "drain", "pause", "partition_all"}
 UNREACHABLE_KINDS |= {"kill_process", "pause_process", "retire", "replace_dead", "broken_disk"}
+RESTART_KINDS = UNREACHABLE_KINDS - {"pause", "partition_all", "pause_process", "broken_disk"}
 # These can separate a leader that still has a quorum from a router that has no fault.
 LINK_KINDS = {"partition_link", "packet_loss"}
 # A reader that is gone is billed for these at most, under any fault.
@@ -58,6 +59,25 @@ def list_router_urls(worker: WorkerRecord, start_time: float, end_time: float) -
     return [url for (start, url), (end, _) in connections if start < end_time and start_time < end]
 
 
+def list_ledger_waits(faults: list[Fault]) -> list[Fault]:
+    """Return the times in which a router that restarted together with another cannot recover without the ledger."""
+    restarts = [fault for fault in faults if fault.node_id.startswith("router") and fault.kind in RESTART_KINDS]
+    outages = [fault for fault in faults if fault.node_id.startswith("ledger") and fault.kind != "snapshot"]
+    waits = []
+    for pair, outage in itertools.product(itertools.permutations(restarts, 2), outages):
+        first, second = pair
+        recovered_time = min(first.end_time, second.end_time) + FAULT_AFTERMATH_SECONDS
+        restarted_time = max(first.end_time, second.end_time)
+        is_concurrent = first.host != second.host and max(first.start_time, second.start_time) < recovered_time
+        if (
+            is_concurrent
+            and outage.start_time < restarted_time + FAULT_AFTERMATH_SECONDS
+            and outage.end_time > restarted_time
+        ):
+            waits.append(Fault("ledger_wait", first.node_id, first.host, "intact", first.end_time, outage.end_time))
+    return waits
+
+
 class TimingChecker:
     def __init__(self, hosts: list[HostRecord], faults: FaultRecord | None, verdict: Verdict) -> None:
         self.hosts = hosts
@@ -66,6 +86,7 @@ class TimingChecker:
         self.router_faults = [
             fault for fault in all_faults if fault.node_id.startswith("router") and fault.kind != "snapshot"
         ]
+        self.router_faults += list_ledger_waits(all_faults)
         self.verdict = verdict
         self.workers = {worker.worker_id: worker for host in hosts for worker in host.workers}
         self.assignments: dict[tuple[str, int], Assignment] = {

@@ -50,6 +50,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [New disks](new-disks.md) | Keeping wiped members from forming a quorum |
 | [Graceful exits](graceful-exits.md) | When a router may exit without stranding a segment |
 | [Fences from the ledger](ledger-fences.md) | Stopping copies of a segment that has ended elsewhere |
+| [Ledger confirmation](ledger-confirmation.md) | Restarted members wait for the ledger without a timeout, and what `force-close` requires |
 | [Erasure recovery](erasure-recovery.md) | The earlier rules by which holders guessed whether they had missed a deletion |
 | [Deletion lookups](deletion-lookups.md) | Asking the ledger before each read of a settled stream |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |

@@ -151,3 +151,20 @@ def test_replacement_of_a_connected_worker_is_decided_under_a_fault(fault_target
     checker.check_reattachment(*build_replaced_stream("detached"))
 
     assert_verdict(checker, "reattachment", is_violation)
+
+
+@pytest.mark.parametrize(
+    ("kind", "second_start_time", "ledger_start_time", "is_outage"),
+    [("kill", 11, 10, True), ("pause", 11, 10, False), ("kill", 18, 10, False), ("kill", 11, 19, False)],
+    ids=["restarted together", "paused", "rolling restart", "recovered before the ledger failed"],
+)
+def test_only_routers_that_restart_together_wait_for_the_ledger(kind, second_start_time, ledger_start_time, is_outage):
+    faults = [
+        Fault("kill", "router-0", "first", "intact", 10, 12),
+        Fault(kind, "router-1", "second", "intact", second_start_time, second_start_time + 2),
+        Fault("kill", "ledger-0", "ledger", "intact", ledger_start_time, 40),
+    ]
+    checker = TimingChecker([], FaultRecord(faults), Verdict())
+
+    assert bool(checker.list_outages(["http://third:8400"], 35, 44)) == is_outage
+    assert not checker.list_faults(45, 60)
