@@ -9,7 +9,8 @@ increase that it causes, so the order of the operations does not matter. See jou
 """
 
 import heapq
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable
+from operator import attrgetter
 
 from nobleflow.ledger.refund_rows import (
     MAX_GROUP_ROWS,
@@ -58,12 +59,12 @@ def record_retry(state: LedgerState, operation: RecordRetry) -> CountResult:
         retries, subject = state.call_retries.setdefault(group, {}), format_retry_subject(group, operation.attempt)
         if subject not in retries and subject not in state.fences:
             attempts, retry_indexes = _select_group_rows(state, group)
-            previous_total = compute_retry_refund(_list_charges(state, attempts), retry_indexes)
+            charges, new_indexes = _list_charges(state, attempts), [*retry_indexes, operation.attempt.index]
+            increase = compute_retry_refund(charges, new_indexes) - compute_retry_refund(charges, retry_indexes)
             retries[subject] = state.fences[subject] = state.changes.fences[subject] = operation.attempt.index
-            retry_indexes.append(operation.attempt.index)
             # The latest attempt with a lower index is most likely the one whose response was lost.
             attempts.sort(key=lambda record: get_attempt_index(record) >= operation.attempt.index)
-            _credit_increase(state, attempts, retry_indexes, previous_total)
+            _credit_retry_refund(state, attempts, max(new_indexes), increase)
     return CountResult(1)
 
 
@@ -75,8 +76,9 @@ def refund_settlement(state: LedgerState, record: ReceiptRecord, *, is_undeliver
         return
     if state.call_retries.get(group):
         attempts, retry_indexes = _select_group_rows(state, group)
-        previous_total = compute_retry_refund(_list_charges(state, attempts), retry_indexes)
-        _credit_increase(state, [record, *attempts], retry_indexes, previous_total)
+        charges = _list_charges(state, [record, *attempts])
+        increase = compute_retry_refund(charges, retry_indexes) - compute_retry_refund(charges[1:], retry_indexes)
+        _credit_retry_refund(state, [record, *attempts], max(retry_indexes, default=0), increase)
     state.call_attempts.setdefault(group, []).append(record)
 
 
@@ -113,7 +115,7 @@ def get_refunded_amount(state: LedgerState, record: ReceiptRecord) -> int:
 
 def _select_group_rows(state: LedgerState, group: CallGroup) -> tuple[list[ReceiptRecord], list[int]]:
     """Return the settled attempts that count, the latest first, and the indexes of the retries that count."""
-    attempts = heapq.nlargest(MAX_GROUP_ROWS, state.call_attempts.get(group, ()), lambda row: row.wallet_sequence)
+    attempts = heapq.nlargest(MAX_GROUP_ROWS, state.call_attempts.get(group, ()), attrgetter("wallet_sequence"))
     # Retries that precede these attempts were for earlier ones.
     start_time = attempts[-1].created_at or 0 if len(attempts) == MAX_GROUP_ROWS else 0
     first_subject = f"{get_retry_range(group)[0]}{start_time:010}"
@@ -121,26 +123,25 @@ def _select_group_rows(state: LedgerState, group: CallGroup) -> tuple[list[Recei
     return attempts, [index for subject, index in retries if subject >= first_subject]
 
 
-def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> Iterator[tuple[int, int]]:
-    """Yield each attempt's index, and its charge less the refunds for other reasons than a retry."""
+def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> list[tuple[int, int]]:
+    """Return each attempt's index, and its charge less the refunds for other reasons than a retry."""
+    charges = []
     for record in attempts:
-        refunds = state.receipt_refunds.get(record.receipt, {})
-        other_amount = sum(amount for transfer_id, amount in refunds.items() if _RETRY_SUFFIX not in transfer_id)
-        yield get_attempt_index(record), record.charged - other_amount
+        amount = record.charged
+        if refunds := state.receipt_refunds.get(record.receipt):
+            amount -= sum(refund for transfer_id, refund in refunds.items() if _RETRY_SUFFIX not in transfer_id)
+        charges.append((get_attempt_index(record), amount))
+    return charges
 
 
-def _credit_increase(
-    state: LedgerState, attempts: Sequence[ReceiptRecord], retry_indexes: Sequence[int], previous_total: int
-) -> None:
-    """Divide the increase among `attempts` in their order, so that no receipt gets more than its charge."""
-    increase = compute_retry_refund(_list_charges(state, attempts), retry_indexes) - previous_total
-    max_retry_index = max(retry_indexes, default=0)
+def _credit_retry_refund(state: LedgerState, attempts: Iterable[ReceiptRecord], retry_index: int, total: int) -> None:
+    """Divide `total` among the `attempts` below `retry_index`, in their order. None gets more than its charge."""
     for record in attempts:
-        if increase and get_attempt_index(record) < max_retry_index:
+        if total and get_attempt_index(record) < retry_index:
             refunded_amount = get_refunded_amount(state, record)
-            amount = min(increase, record.charged - refunded_amount)
+            amount = min(total, record.charged - refunded_amount)
             _credit_within_budget(state, record, f"{_RETRY_SUFFIX}{refunded_amount}", amount)
-            increase -= amount
+            total -= amount
 
 
 def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord) -> None:

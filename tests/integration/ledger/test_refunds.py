@@ -149,7 +149,7 @@ async def test_audit_reports_a_refund_that_exceeds_its_charge_or_the_budget(ledg
     other_receipt = await settle_attempt(ledger, 0, 5)
     assert (await ledger.execute(Audit())).violations == []
 
-    await database.run_sql(sql.format(other=other_receipt))
+    await database.change_rows(sql.format(other=other_receipt))
 
     [violation] = (await ledger.execute(Audit())).violations
     assert expected_text in violation

@@ -17,6 +17,8 @@ class Client:
         self.request = request
         self.receipt = receipt
         self.responses = []
+        self.creations = []
+        """Those of `responses` that answer the request itself, and not a read of its receipt."""
         self.token_ids = []
         self.texts = []
         self.token_times = []
@@ -44,6 +46,7 @@ class Client:
         if self.receipt is None or (request.api == "chat" and (request.has_key or request.is_sdk)):
             data = request.encode_creation(retry_count=len(self.responses))
             response = response_class(process, data, handle_update=self._handle_update)
+            self.creations.append(response)
         else:
             # A chat completion has no cursor, so its client reads the receipt through the native API.
             response_class = NativeResponse if request.api == "chat" else response_class
