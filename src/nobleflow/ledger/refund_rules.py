@@ -3,7 +3,7 @@
 A refund is a transfer from the operator's revenue whose id starts with the receipt. It changes neither the receipt's
 charge nor the worker's payment. The automatic ones rest on a client's word, so each wallet has a budget for them.
 
-A call group is one API key's identical keyless requests in one partition. Each of its retries refunds the largest
+A call group is one API key's identical keyless requests in one hour. Each of its retries refunds the largest
 remaining charge with a lower attempt index. That sum is a function of the group's rows, and each operation credits the
 increase that it causes, so the order of the operations does not matter. See journal/retry-refunds.md.
 """
@@ -55,7 +55,7 @@ def compute_retry_refund(charges: Iterable[tuple[int, int]], retry_indexes: Iter
 def record_retry(state: LedgerState, operation: RecordRetry) -> CountResult:
     if operation.wallet_id not in state.wallets:
         return CountResult(0)
-    for group in list_retry_groups(operation):
+    for group in list_retry_groups(state, operation):
         retries, subject = state.call_retries.setdefault(group, {}), format_retry_subject(group, operation.attempt)
         if subject not in retries and subject not in state.fences:
             attempts, retry_indexes = _select_group_rows(state, group)

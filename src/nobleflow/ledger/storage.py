@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from nobleflow.ledger.expiry_rules import KEY_RETENTION_SECONDS
 from nobleflow.ledger.generation_rules import format_generation_subject
-from nobleflow.ledger.refund_rows import format_retry_bound
+from nobleflow.ledger.refund_rows import EXPIRED_RETRY_CONDITION
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet, get_partition_range
 from nobleflow.network.errors import ConfigError
 
@@ -138,15 +138,14 @@ def build_filtered_query(selection: str, filters: dict[str, object], order: str,
 
 
 def build_delete_fences_statement(partition_time: int) -> str:
-    """Delete generations and retries, also of earlier hours, because an hour without a receipt has no partition.
+    """Delete old retries, and generations also of earlier hours, because an hour without a receipt has no partition.
 
     The generations stay while an earlier partition remains, whose open reservations need them.
     """
     start, end = map(format_generation_subject, (b"", get_partition_range(partition_time)[1]))
-    retry_start, retry_end = map(format_retry_bound, (0, partition_time + 1))
     return f"""DELETE FROM fences WHERE subject >= '{start}' AND subject < '{end}'
                AND NOT EXISTS (SELECT 1 FROM partitions WHERE partition_time < {partition_time:d})
-               OR subject >= '{retry_start}' AND subject < '{retry_end}'"""
+               OR {EXPIRED_RETRY_CONDITION}"""
 
 
 def read_migrations(dialect: str, current_version: int) -> list[tuple[int, str]]:

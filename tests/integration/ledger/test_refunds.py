@@ -42,14 +42,13 @@ async def settle_attempt(ledger, index, charge, age_seconds=0, **settle_fields):
 
 
 async def test_largest_earlier_charge_is_refunded_once_in_any_order(ledger):
-    age_seconds = time.time() % 3600 + 1800  # The middle of the previous hour.
     for number, order in enumerate(itertools.permutations(range(4))):
         wallet_id, operations = f"wallet-{number}", []
         await ledger.create_wallets([wallet_id], 1000)
         for charge in 60, 2, 10:
-            reserve = build_reserve(100, wallet_id=wallet_id, age_seconds=age_seconds, keyless_attempt=build_attempt(0))
+            reserve = build_reserve(100, wallet_id=wallet_id, keyless_attempt=build_attempt(0))
             operations.append([reserve, Settle(reserve.receipt, charge, None, 0, wallet_id)])
-        operations.append([RecordRetry(wallet_id, build_attempt(1, age_seconds))])
+        operations.append([RecordRetry(wallet_id, build_attempt(1))])
         for index in order * 2:
             for operation in operations[index]:
                 await ledger.execute(operation)
@@ -63,7 +62,7 @@ def generate_operations(random, operation_count):
     operations, reserves = [CreateWallets(["a"], 10**7), CreateWallets(["b"], 10**5)], [build_reserve()]
     while len(operations) < operation_count:
         wallet_id, earlier = random.choice("ab"), random.choice(reserves[-8:])
-        age_seconds = time.time() % 3600 + random.randrange(5000)  # The groups must not depend on the time of day.
+        age_seconds = random.randrange(5000)
         digest = bytes([random.randrange(2)]) * 16
         attempt = build_attempt(random.choice([0, 0, 0, 1, 2]), age_seconds, digest)
         fields = {"created_at": attempt.received_at, "keyless_attempt": attempt}
@@ -96,6 +95,10 @@ async def test_any_batching_gives_the_refunds_of_a_complete_in_memory_ledger(
     random, complete_state, storage = Random(0), LedgerState(), database.create_storage()
     operations = generate_operations(random, 1500)
     await storage.open()
+
+    def copy_running_time(state):
+        state.totals.running_seconds = complete_state.totals.running_seconds
+
     while operations:
         batch_size = random.choice([1, 2, 10, 40])
         batch, operations = operations[:batch_size], operations[batch_size:]
@@ -103,6 +106,8 @@ async def test_any_batching_gives_the_refunds_of_a_complete_in_memory_ledger(
         def apply_batch(state, batch=batch):
             return [apply_operation(state, operation) for operation in batch]
 
+        complete_state.totals.running_seconds = 4300 - len(operations)  # It passes the end of an hour.
+        await storage.run_transaction(StateKeys(), copy_running_time)
         assert await storage.run_transaction(collect_keys(batch), apply_batch) == apply_batch(complete_state)
     async with run_ledger(storage, allocate_port()) as ledger:
         assert (await ledger.execute(Audit())).violations == []
@@ -113,9 +118,10 @@ async def test_any_batching_gives_the_refunds_of_a_complete_in_memory_ledger(
     assert any(0 < info.refunded < info.charged for info in listed_infos)
 
 
-async def test_retention_exports_the_refunds_and_deletes_only_the_retries_of_expired_hours(ledger, database, tmp_path):
-    age_seconds = time.time() % 3600 + 5 * 3600 - 1800  # The middle of an hour, so that a retry has one row.
+async def test_retention_exports_the_refunds_and_deletes_only_old_retries(ledger, database, tmp_path):
+    age_seconds = time.time() % 3600 + 5 * 3600 - 1800  # The middle of an hour.
     for age in age_seconds, age_seconds - 3600:
+        await database.advance_running_time(2 * 86400 if age < age_seconds else 1800)  # A retry then has one row.
         receipts = [await settle_attempt(ledger, index, 10, age) for index in (0, 1)]
     storage = database.create_storage()
     await storage.open()

@@ -2,6 +2,7 @@
 
 import itertools
 from random import Random
+from typing import ClassVar
 
 import pytest
 
@@ -24,17 +25,18 @@ from nobleflow.protocol.ledger import (
     Settle,
 )
 
-HOUR_START = 1_799_330_400
+HOUR_START = 7200
 MID_HOUR = HOUR_START + 1800
 
 
 class Attempt:
-    """The operations of one attempt that has reached a router."""
+    """The operations of one attempt that has reached a router. `time` is the ledger's running time."""
 
     _numbers = itertools.count()
+    running_times: ClassVar = {}
 
-    def __init__(self, index, charge, unix_time=MID_HOUR, *, digest=b"d" * 16, is_undelivered=False):
-        number = next(self._numbers)
+    def __init__(self, index, charge, time=MID_HOUR, *, date=None, digest=b"d" * 16, is_undelivered=False):
+        number, unix_time = next(self._numbers), date or time
         attempt = KeylessAttempt(digest, index, f"attempt{number}", unix_time)
         self.receipt = encode_receipt(unix_time.to_bytes(4) + number.to_bytes(31))
         self.retries = [RecordRetry("wallet", attempt)] if index else []
@@ -42,6 +44,7 @@ class Attempt:
         self.reserve = Reserve(self.receipt, "wallet", "key", 100, False, None, b"", False, **fields)
         self.settle = Settle(self.receipt, charge, "worker", charge, "wallet", is_undelivered=is_undelivered)
         self.operations = [self.reserve, self.settle]
+        self.running_times[attempt.attempt_id] = time
 
 
 class Ledger:
@@ -50,7 +53,11 @@ class Ledger:
         self.apply_operations(CreateWallets(["wallet"], balance))
 
     def apply_operations(self, *operations):
-        return [apply_operation(self.state, operation) for operation in operations][-1]
+        for operation in operations:
+            if attempt := getattr(operation, "attempt" if type(operation) is RecordRetry else "keyless_attempt", None):
+                self.state.totals.running_seconds = Attempt.running_times[attempt.attempt_id]
+            result = apply_operation(self.state, operation)
+        return result
 
     def run_attempts(self, *attempts):
         self.apply_operations(*(operation for attempt in attempts for operation in attempt.operations))
@@ -81,12 +88,12 @@ def generate_history(random):
     """Return the attempts of up to four identical calls, their sequences of operations, and the received tokens."""
     attempts, sequences, received_count = [], [], 0
     for _ in range(random.randint(1, 4)):
-        unix_time, last_index = HOUR_START + random.randint(-1000, 200), random.randint(0, 2)
+        time, last_index = HOUR_START + random.randint(-1000, 200), random.randint(0, 2)
         for index in range(last_index + 1):
-            unix_time += random.choice([1, 440])
+            time += random.choice([1, 440])
             is_undelivered, charge = random.random() < 0.15, random.choice([0, 1, 10, 100])
             if index == last_index or random.random() < 0.7:
-                attempt = Attempt(index, charge, unix_time, is_undelivered=is_undelivered)
+                attempt = Attempt(index, charge, time, is_undelivered=is_undelivered)
                 sequences += [list(attempt.retries), list(attempt.operations) if charge else []]
                 attempts += [attempt] if charge else []
         received_count += 0 if is_undelivered else charge
@@ -125,14 +132,20 @@ def test_latest_earlier_attempt_is_refunded_first_and_a_longer_answer_gets_the_r
     assert ledger.list_amounts(*attempts) == [(60, 40), (20, 20), (30, 0)]
 
 
-@pytest.mark.parametrize(
-    "fields", [{"digest": b"e" * 16}, {"unix_time": MID_HOUR + 3600}, {"unix_time": MID_HOUR - 3600}]
-)
+@pytest.mark.parametrize("fields", [{"digest": b"e" * 16}, {"time": MID_HOUR + 3600}, {"time": MID_HOUR - 3600}])
 def test_retry_refunds_neither_another_request_nor_one_of_another_hour(fields):
     ledger = Ledger()
     ledger.run_attempts(Attempt(0, 60, **fields), Attempt(1, 30))
 
     assert ledger.get_net_charge() == 90
+
+
+@pytest.mark.parametrize("date", [1, 2**32 - 1])
+def test_wrong_date_does_not_separate_a_retry_from_its_earlier_attempt(date):
+    ledger = Ledger()
+    ledger.run_attempts(Attempt(0, 60, date=date), Attempt(1, 30))
+
+    assert ledger.get_net_charge() == 30
 
 
 def test_undelivered_answer_is_refunded_once_and_leaves_the_retry_to_another_attempt():
