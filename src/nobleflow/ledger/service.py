@@ -16,7 +16,6 @@ import msgspec
 
 from nobleflow.ledger.activity import ServiceActivity, report_activity
 from nobleflow.ledger.batch_writer import BatchWriter
-from nobleflow.ledger.clocks import read_process_clock
 from nobleflow.ledger.comparison import compare_copies_periodically
 from nobleflow.ledger.expiry_rules import compute_receipt_time
 from nobleflow.ledger.retention import RetentionPolicy, count_running_time, enforce_retention, merge_old_partitions
@@ -310,5 +309,4 @@ class _Session:
             response.revocation_sequence = writer.totals.revocation_count
             response.receipt_time = compute_receipt_time(writer.totals, time.time())
             response.writer_id, response.commit_count = writer.marker
-            response.clock_reading = read_process_clock()
         self.link.send_frame(_encode_response(response))

@@ -6,7 +6,6 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from nobleflow.ledger.clocks import read_process_clock
 from nobleflow.ledger.expiry_rules import compute_receipt_time
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.state import LedgerState, StateChanges, Totals
@@ -42,7 +41,6 @@ class LocalWriter:
 
         def apply_operations(state: LedgerState) -> Commit:
             state.receipt_time = compute_receipt_time(state.totals, time.time())
-            state.clock_reading = read_process_clock()
             results = [apply_operation(state, operation) for operation in operations]
             writer_id, commit_count = self._marker
             if commit_count == 0 or state.changes != StateChanges():

@@ -92,8 +92,8 @@ async def test_commands_cover_the_life_of_a_wallet_a_key_and_a_volunteer(tls_led
     await client.execute(reserve := build_reserve())
     assert (await run_command(f"ledger release {reserve.receipt} --force --json"))["released_count"] == 1
 
-    await run_command(f"key revoke alice {key['key_id']} --force")
-    await run_command("volunteer revoke laptop --force")
+    for command in (f"key revoke alice {key['key_id']} --force", "volunteer revoke laptop --force"):
+        assert "recorded the revocation, but no router has confirmed it: give --router" in await run_command(command, 2)
     revocations = await client.execute(ListRevocations())
     assert (revocations.keys, revocations.worker_ids) == ([("alice", key["key_id"])], ["laptop"])
     report = await run_command("ledger audit --json")

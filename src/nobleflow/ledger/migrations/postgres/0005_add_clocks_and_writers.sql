@@ -1,4 +1,4 @@
--- The revocation's time on a service's monotonic clock. See clocks.py.
+-- The revocation's time on a service's monotonic clock.
 ALTER TABLE revocations ADD clock_id bytea NOT NULL DEFAULT '';
 ALTER TABLE revocations ADD clock_seconds double precision NOT NULL DEFAULT 0;
 

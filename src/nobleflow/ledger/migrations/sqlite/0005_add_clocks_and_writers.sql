@@ -1,4 +1,4 @@
--- The revocation's time on a service's monotonic clock. See clocks.py.
+-- The revocation's time on a service's monotonic clock.
 ALTER TABLE revocations ADD clock_id BLOB NOT NULL DEFAULT x'';
 ALTER TABLE revocations ADD clock_seconds REAL NOT NULL DEFAULT 0;
 
