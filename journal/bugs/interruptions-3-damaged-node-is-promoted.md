@@ -1,6 +1,6 @@
 # interruptions-3: a node with a known damaged page is promoted again
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to routers and clients (a model).
 
@@ -10,9 +10,10 @@ it. The damaged node was promoted beside a healthy standby, and that page's wall
 **Cause.** Any synchronous standby may be promoted. `has_damaged_page` only causes another switchover, and does not change the exit code of
 `ledger status`, for which the manual's repair waits.
 
-**Fix.** None was tried. Barring the node from promotion would stop the ledger if it is the only synchronous standby, and the mark would have
-to survive a restart.
+**Fix.** With [two copies of every row](../ledger-mirror.md), that promotion changes no answer, so it is not barred. Barring it would stop the
+ledger if the node is the only synchronous standby. The mark is now a file beside the database, which stays until that database is moved
+away. It makes `ledger status` exit with 4, and a marked primary switches over.
 
-**Test.** `test_interruptions_3_standby_with_a_damaged_page_degrades_the_ledger`, expected to fail. It covers the status, not the promotion.
+**Test.** `test_promoted_node_with_a_zeroed_page_answers_correctly_and_stays_marked`, on three real nodes.
 
-**Cost.** None.
+**Cost.** The manual's repair can no longer wait for exit code 0, and a rotation of the ledger's secret waits for that repair.

@@ -1,6 +1,6 @@
 # pages-1: a page of the primary that is zeroed entirely loses its rows on every node
 
-Status: open
+Status: fixed
 
 **Found by** a developer (a model), with the script of [money-1](money-1-clone-copies-damaged-header.md) after its fix.
 
@@ -22,16 +22,15 @@ truncations, rewrites and 9 crashes; 78 had pages of zeros, and 39 needed the tr
 **Rejected options.** Refusing every zeroed page would refuse healthy clones. The visibility map covers only pages that are
 unchanged since a vacuum. A comparison with another copy must allow for its lag, and a replaced machine has none.
 
-**What remains.** The primary's own queries omit the rows until a clone or backup causes a switchover; PostgreSQL has no
-setting that makes this an error. The loss is still copied if new rows reuse the page first, if the index is rebuilt, or if
-all leaves that refer to the page change during a backup's checkpoint. A zeroed page of an index is copied too. See also
-[zeros-1](zeros-1-replication-copies-loss.md) and [interruptions-3](interruptions-3-damaged-node-is-promoted.md).
+**Fix, for answers.** That check left the primary's own queries wrong, and missed a page that new rows had reused
+([zeros-1](zeros-1-replication-copies-loss.md)). Now [every row has two copies](../ledger-mirror.md), which each statement compares. The
+clone's check stays, because it also covers the catalogs, and a page that is still intact in the primary's cache.
 
-**Test.** `tests/integration/ledger/test_zeroed_pages.py`. `test_pages_1_query_of_a_zeroed_page_omits_no_rows` is expected
-to fail.
+**Test.** `test_zeroed_page_omits_no_wallets` and the sampled sweep in `tests/integration/ledger/test_damaged_pages.py`; for clones,
+`test_zeroed_pages.py`.
 
-**Cost.** A clone reads its files once more, and the primary key of each table that has a page of zeros. If every copy has
-lost the page, clones fail until a restore or a `REINDEX`.
+**Cost.** That of [the mirror](../ledger-mirror.md#cost). A clone reads its files once more, and the primary key of each table that has a page of zeros. If every copy has
+lost the page, clones fail until `ledger audit` repairs it.
 
 An independent tester (a model) measured 1.1 s of CPU for each GiB, and 1.4 s more for tables with zeroed pages. The clone receives no WAL
 meanwhile. By extrapolation that is 16 minutes for a week of the peak's receipts, which may need a larger `wal_keep_size`.

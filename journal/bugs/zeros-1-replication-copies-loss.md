@@ -1,6 +1,6 @@
 # zeros-1: replication copies the loss of a zeroed page to both standbys
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to damaged pages (a model).
 
@@ -11,9 +11,10 @@ page on all three, and the backup exited with 0.
 **Cause.** PostgreSQL takes the page for new ([pages-1](pages-1-zeroed-page-is-cloned.md)). It logs the insertion with `INIT_PAGE`, whose replay clears the
 standby's page.
 
-**Fix.** None. pages-1's check runs only in clones and backups, and PostgreSQL has no setting that makes this an error. A file system with
-checksums reports the damage instead of returning zeros. `vacuum_truncate=off` might stop the second case, and was not tried.
+**Fix.** [Every row has two copies](../ledger-mirror.md). Replication still copies the loss of one, but each statement compares both, and the
+repair is replicated too. `vacuum_truncate=off` would have stopped only the second case.
 
-**Test.** `test_zeros_1_loss_of_a_zeroed_page_is_not_copied_after_a_vacuum`, expected to fail. It covers the backup, not the standbys.
+**Test.** In `tests/integration/ledger/test_damaged_pages.py`: `test_promoted_standby_that_replayed_the_loss_has_the_revocation` and
+`test_periodic_comparison_repairs_a_page_that_a_vacuum_truncated`.
 
-**Cost.** None.
+**Cost.** That of [the mirror](../ledger-mirror.md#cost).
