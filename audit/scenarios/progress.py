@@ -4,7 +4,7 @@ import asyncio
 import signal
 import time
 
-from audit.records import MAIN_MODEL
+from audit.records import MAIN_MODEL, Reading
 from audit.scenarios.answers import FROM_PEERS, TO_PEERS
 from audit.scenarios.cluster_testbed import ClusterTestbed, StreamFollower
 from audit.scenarios.testbed import build_body, describe_outcome, is_complete, wait_until
@@ -29,6 +29,10 @@ async def expect_progress(
 
     testbed.expect(f"{subject}: the streams advance", await wait_until(lambda: all(map(has_advanced, streams))))
     testbed.expect_stall(subject, max(stream.measure_longest_stall(start_time) for stream in streams), limit_seconds)
+
+
+def list_token_ids(*readings: Reading) -> list[int]:
+    return [token_id for reading in readings for event in reading.events for token_id in event.token_ids]
 
 
 async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) -> None:
@@ -154,6 +158,37 @@ async def check_force_close_on_lagging_copy(testbed: ClusterTestbed) -> None:
     charge = await testbed.wait_for_charge("user")
     readable_count = sum([(await testbed.resume_stream(api_key, r.receipt)).get_next_offset() for r in (stream, later)])
     testbed.expect("only readable tokens are charged", charge == (readable_count, 0), charge=charge)
+
+
+async def check_restarts_without_the_ledger(testbed: ClusterTestbed) -> None:
+    """A rolling restart needs no ledger. After a restart of all routers, streams wait for it and lose nothing."""
+    api_key = await testbed.start_service(3)
+    stream, [ledger] = await testbed.follow_new_stream(api_key, 4000), testbed.cluster.ledgers
+    await ledger.kill()
+    for node in testbed.routers:
+        await node.kill()
+        await node.start()
+        await testbed.cluster.wait_for_recovery([node], 30)
+        await expect_progress(testbed, f"restart of {node.node_id}", [stream], 3)
+
+    await asyncio.gather(*(node.kill() for node in testbed.routers))
+    await asyncio.gather(*(node.start() for node in testbed.routers))
+    token_count = stream.get_token_count()
+    await asyncio.sleep(20)
+    errors = [reading.error for reading in stream.readings[-3:-1]]
+    testbed.expect("the stream is `unavailable`", all("unavailable" in error for error in errors), errors=errors)
+    testbed.expect("it waits", stream.get_token_count() == token_count and not stream.readings[-1].end)
+
+    await ledger.start()
+    await testbed.cluster.wait_for_recovery([ledger], 30)
+    await expect_progress(testbed, "after the outage", [stream], 3, time.time())
+    await testbed.api.fetch_json(f"/v1/streams/{stream.receipt}/cancel", api_key, method="POST")
+    await stream.task
+    replay = await testbed.resume_stream(api_key, stream.receipt)
+    token_ids = list_token_ids(*stream.readings)
+    testbed.expect("no token is repeated or skipped", list_token_ids(replay) == token_ids)
+    charge = await testbed.wait_for_charge("user")
+    testbed.expect("exactly its tokens are charged", charge == (len(token_ids), 0), charge=charge)
 
 
 async def check_each_disk_is_replaced(testbed: ClusterTestbed) -> None:
