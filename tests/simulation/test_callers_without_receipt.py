@@ -35,16 +35,10 @@ def start_call(cluster, **fields):
     return proxy
 
 
-def send_report(cluster, proxy, *, ends_call=True):
-    headers = {"Idempotency-Key": proxy.request.idempotency_key} | ({"Nobleflow-Attempt": "0"} if ends_call else {})
-    request = proxy.request.encode_http("POST", "/v1/streams/close", headers)
-    return NativeResponse(cluster.routers[2].select_process(), request, handle_update=lambda _: None)
-
-
 def report_close(cluster, proxy, *, ends_call=True):
     """Repeat the report after a 503, as our clients do."""
     for _ in range(10):
-        response = send_report(cluster, proxy, ends_call=ends_call)
+        response = proxy.report_close(ends_call=ends_call, router=cluster.routers[2])
         cluster.run_until(lambda response=response: response.status, step_seconds=0.005)
         if response.status != 503:
             break
@@ -188,7 +182,7 @@ def test_report_between_end_and_the_settlement_is_not_confirmed_before_its_refun
     delay_settlements(monkeypatch, cluster, 3)
     proxy = start_call(cluster, answer_length=5, is_streaming=False)
 
-    response = send_report(cluster, proxy)
+    response = proxy.report_close(ends_call=True, router=cluster.routers[2])
     cluster.run_until(lambda: response.status)
     report_close(cluster, proxy)
 

@@ -72,6 +72,11 @@ class ActionSequence:
         for _ in range(self._random.choice([1, 20])):
             client.cancel()
 
+    def act_report_close(self, client):
+        if client.request.idempotency_key:
+            self.act_close(client)
+            client.report_close(ends_call=self._random.random() < 0.5)
+
     def act_stop_reading(self, client):
         client.response.set_paused(True)
         self._cluster.schedule_action(self._random.choice([0, 0.001, 0.1, 6]), client.response.set_paused, False)
