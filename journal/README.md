@@ -16,6 +16,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md).
 | [The caller's state machine](caller-state-machine.md) | Three transition tables instead of twelve booleans, and their comparison with the old class |
 | [Callers without a receipt](callers-without-a-receipt.md) | Refunding what only a proxy has read, on the client's word and within a budget |
 | [Readers after a pause](verification-after-pauses.md) | Noticing a close after 0.1 s without feeding an overload |
+| [Keyless retries](retry-refunds.md) | A new answer and a refund, instead of guessing which call a retry repeats |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [The cost of standbys](standby-cost.md) | What standbys cost other streams |

@@ -288,7 +288,7 @@ Random runs had drained routers for two releases, but never looked at the exit c
 | 41 | Reading, then the simulator | With three routers and one full or nearly full disk, the drain of any of them waited for an impossible repair. The suspicion had been another, that this disk would cost a paused member its vote. | Fixed in 50080c5 |
 | 42 | A deleted test | A busy process accepted 64 connections per tick, about 1,100 a second. | Fixed in 477639d |
 | 43 | Reading, then real processes | f70cef9 took a missing TCP acknowledgement as proof that a receipt had not arrived. Two half-closing clients that delayed theirs held receipts of withdrawn streams. | Fixed in dc8cd4c |
-| 44 | The simulator's `clients 7800299` | An SDK sent two identical requests without a key. The second took the derived key over and ended unread. The retry of the first then counted as a new request, and got 429. With a free slot it would have started a second stream. We first blamed the withdrawal of the second, but the seed also fails without that. | Open: a retry without a key does not say [which request it repeats](../docs/openai.md#automatic-retries). |
+| 44 | The simulator's `clients 7800299` | An SDK sent two identical requests without a key. The second took the derived key over and ended unread. The retry of the first then counted as a new request, and got 429. With a free slot it would have started a second stream. We first blamed the withdrawal of the second, but the seed also fails without that. | A retry without a key does not say which request it repeats. Since 0.5.0 it is [always a new request](retry-refunds.md). |
 | 45 | The upgrade | `nobleflow status` of 0.3.0 exits with 3 against routers of 0.2.0, whose answer lacks `repairing_segment_count`. | Fixed in 4a80c89 |
 
 These runs used 0f90719. Seven of the random ones also had e94dee0, which changes only `segment force-close`.

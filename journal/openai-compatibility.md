@@ -11,6 +11,8 @@ against a mock transport showed three ways to break our promises:
 | A comment with a blank line after any `id:`, or a lone `retry:` block, raises `JSONDecodeError`. | Keepalives break the stream. |
 
 ## Retries
+This was the design until 0.4.0. [A new answer and a refund](retry-refunds.md) replaced it.
+
 | Option | Outcome |
 |---|---|
 | `X-Should-Retry: false` | A dead router sends no header, and that is the case that matters. |

@@ -1,6 +1,10 @@
 # charges-3: the retry of a keyless `background` call returned an earlier call's answer
 
-Status: open
+Status: fixed
+
+**Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
+`test_call_pays_once_if_its_first_attempt_arrives_between_two_retries` in `tests/simulation/test_retry_refunds.py`. The rest of
+this file describes 0.4.0, in which a retry joined a stream.
 
 **Found by** an independent tester of the fixes to charges, pay and rotation (a model), and as trace-1 by an
 independent tester of a recorded load (a model).

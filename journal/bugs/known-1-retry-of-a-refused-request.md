@@ -1,6 +1,10 @@
 # known-1: after a 429, an SDK's retry returned an earlier call's answer
 
-Status: open
+Status: fixed
+
+**Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
+`test_retry_gets_its_own_answer_if_its_first_attempt_reached_no_router` in `tests/simulation/test_retry_refunds.py`. The rest of
+this file describes 0.4.0, in which a retry joined a stream.
 
 ## Found by
 

@@ -1,6 +1,10 @@
 # known-3: a `background` call was charged twice if its first attempt arrived after its retry
 
-Status: open
+Status: fixed
+
+**Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
+`test_background_attempt_that_a_proxy_delivers_after_its_retry_is_refunded` in `tests/simulation/test_retry_refunds.py`. The rest
+of this file describes 0.4.0, in which a retry joined a stream.
 
 Found as known-3 by the independent tester of the known and suspected bugs (a model).
 

@@ -1,6 +1,10 @@
 # open-11: concurrent identical SDK calls can share an answer
 
-Status: open
+Status: fixed
+
+**Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
+`test_retry_gets_its_own_answer_if_an_identical_call_has_just_ended` in `tests/simulation/test_retry_refunds.py`. The rest of this
+file describes 0.4.0, in which a retry joined a stream.
 
 Listed as open-11 by a review of the project's journal (a model).
 

@@ -1,6 +1,10 @@
 # readers-3: a retry returned the previous call's answer if its router was farther from the ledger
 
-Status: open
+Status: fixed
+
+**Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
+`test_each_retry_gets_a_new_stream` in `tests/unit/api/test_keyless_retries.py`. The rest of this file describes 0.4.0, in which a
+retry joined a stream.
 
 Found as readers-3 by the independent tester of the changes to readers and retries (a model).
 
