@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.scheduling.workers import guests
-from nobleflow.streams.reader import START_TIMEOUT_SECONDS
 from tests.integration.conftest import start_probe  # noqa: F401
 from tests.integration.test_revocation import fetch_failed_checks
 from tests.known_issues.setup_checks import check_setup

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from nobleflow.protocol.ledger import SettleResult
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.sdk_calls import get_net_charge

@@ -9,7 +9,7 @@ import pytest
 
 from nobleflow.ledger.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
 from nobleflow.protocol.ledger import Settle
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS
 from nobleflow.streams.records import End
 from nobleflow.streams.segments import Segment
 from tests.simulation.cluster.clients import Client

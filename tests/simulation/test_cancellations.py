@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from nobleflow.api.sinks import query_stream
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.clients import RESPONSE_CLASSES, Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.responses import NativeResponse

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from nobleflow.cluster.lease import RENEWAL_INTERVAL_SECONDS
+from nobleflow.protocol.timeouts import RENEWAL_INTERVAL_SECONDS
 from nobleflow.router import core, core_pacing
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.streams.messages import DelayEcho, LiveTokens, RenewReaderGroup, Subscribe

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from nobleflow.streams.caller import REATTACHMENT_SECONDS
+from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.streams.records import Accept
 from nobleflow.streams.segments import Segment
 from tests.simulation.cluster import client_sockets

@@ -6,7 +6,7 @@ import pytest
 
 from nobleflow.api.sinks import EventStreamSink, RequestSink
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
 from nobleflow.streams.segments import Segment
 from tests.simulation.cluster.requests import StreamRequest
 from tests.simulation.test_admission import ENDLESS, OTHER_WALLET_ID, create_cluster

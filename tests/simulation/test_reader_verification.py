@@ -3,7 +3,7 @@
 import pytest
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.streams.caller import REATTACHMENT_SECONDS
+from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.streams.records import Acknowledge
 from nobleflow.streams.segments import Segment
 from tests.simulation.cluster import client_sockets

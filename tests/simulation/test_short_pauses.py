@@ -2,9 +2,8 @@
 
 import pytest
 
+from nobleflow.protocol.timeouts import MAX_BILLED_PAUSE_SECONDS, MAX_TICK_SECONDS
 from nobleflow.router.core_config import CoreConfig
-from nobleflow.router.core_load import MAX_TICK_SECONDS
-from nobleflow.router.core_pauses import MAX_BILLED_PAUSE_SECONDS
 from nobleflow.streams.leader import StreamLeader
 from tests.simulation.cluster.cluster import SimulatedCluster
 

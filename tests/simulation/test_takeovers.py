@@ -2,10 +2,9 @@
 
 import pytest
 
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
 from nobleflow.router.core_config import CoreConfig
-from nobleflow.scheduling.config import REPLACEMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.slots.allocator import UNREAD_JOB_TIMEOUT_SECONDS
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 

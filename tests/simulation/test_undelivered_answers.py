@@ -4,8 +4,7 @@ from functools import partial
 
 import pytest
 
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
-from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS, MAX_RELEASE_WAIT_SECONDS, REATTACHMENT_SECONDS
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 
 WHOLE_ANSWER = {"api": "chat", "is_streaming": False}

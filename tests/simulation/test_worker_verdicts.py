@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
+from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, JobRun, Notice, Report
 from nobleflow.router.core_config import CoreConfig
-from nobleflow.streams.caller import REATTACHMENT_SECONDS
 from nobleflow.worker import simulated
 from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster

@@ -6,9 +6,8 @@ from msgspec import Struct
 
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 
-RENEWAL_INTERVAL_SECONDS = 0.2
-LEASE_TIMEOUT_SECONDS = 0.7
 SEARCH_INTERVAL_SECONDS = 0.05
 MAX_SEARCH_INTERVAL_SECONDS = 1.0
 _MAX_SKIPPED_SEARCHES = 3

@@ -14,9 +14,10 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct
 
-from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS, SourceLease
+from nobleflow.cluster.lease import SourceLease
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 
 SEARCHES_PER_CHECK = 2
 """Further searches are repeated less often. A member announces its takeover to every process that has asked it."""

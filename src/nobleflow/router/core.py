@@ -28,6 +28,7 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import Assignment, NewStream
+from nobleflow.protocol.timeouts import STALL_SECONDS, START_TIMEOUT_SECONDS
 from nobleflow.router.core_config import CoreConfig
 from nobleflow.router.core_drain import Drain
 from nobleflow.router.core_forwarding import ForwardedBatch, Forwarder
@@ -49,7 +50,6 @@ from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.history import HistoryTable
-from nobleflow.scheduling.workers.own_health import STALL_SECONDS
 from nobleflow.scheduling.workers.prompt_permits import PermitMessage
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.workers.registry import WorkerRegistry
@@ -60,7 +60,6 @@ from nobleflow.streams.leader import StreamLeader
 from nobleflow.streams.messages import ReaderMessage, SourceMessage
 from nobleflow.streams.metrics import StreamMetrics
 from nobleflow.streams.prompt_quota import PromptQuota
-from nobleflow.streams.reader import START_TIMEOUT_SECONDS
 from nobleflow.streams.reader_registry import ReaderRegistry
 from nobleflow.streams.records import Intent
 from nobleflow.streams.redundancy import RedundancyController

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from nobleflow.journal.config import JournalConfig
-from nobleflow.router.core_load import MAX_TICK_SECONDS
+from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 from nobleflow.scheduling.config import PositiveSeconds
 from nobleflow.streams.config import StreamConfig
 

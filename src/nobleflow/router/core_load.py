@@ -2,8 +2,7 @@
 
 from math import inf
 
-MAX_TICK_SECONDS = 0.1
-"""Heartbeats and lease renewals are sent in ticks."""
+from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64

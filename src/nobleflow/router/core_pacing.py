@@ -10,24 +10,22 @@ from math import inf
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView
-from nobleflow.cluster.lease import RENEWAL_INTERVAL_SECONDS
 from nobleflow.journal.messages import Heartbeat, HeartbeatReply
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.timeouts import MAX_FRAME_WAIT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.router.core_ticks import NoRuns
 from nobleflow.scheduling.messages import ConfirmJobGroup, RelayRuns, RenewJob
 from nobleflow.streams.messages import ConfirmReaderGroup, DelayEcho, DelayProbe, LiveTokens
 
 TOKEN_FRAMES_PER_SECOND = 300
 """To all peers that are not neighbors. The usual few never wait."""
-MAX_WAIT_SECONDS = 0.15
-"""With a tick and the interval of renewals, it must stay well below a lease's timeout."""
 _ECHO_WAIT_SECONDS = 2 * RENEWAL_INTERVAL_SECONDS
 """Only a process that renews readers is probed, so the echo can share the frame of its next renewal."""
 
 _TOKEN_TYPES = frozenset({LiveTokens, RelayRuns, NoRuns})
 _SAME_TICK_TYPES = frozenset({Heartbeat, HeartbeatReply, RenewJob})
 _PIGGYBACKED_TYPES = _SAME_TICK_TYPES | {ConfirmJobGroup, ConfirmReaderGroup, DelayProbe, DelayEcho}
-"""These wait for another frame to the same peer: `_SAME_TICK_TYPES` until the next tick, the rest MAX_WAIT_SECONDS."""
+"""These wait for another frame to their peer: `_SAME_TICK_TYPES` for a tick, the rest MAX_FRAME_WAIT_SECONDS."""
 _DEFERRABLE_TYPES = _TOKEN_TYPES | _PIGGYBACKED_TYPES
 _ACTIVE_PEER_SECONDS = 0.5
 
@@ -56,7 +54,7 @@ class FramePacer:
             {peer.info.process_id for peer in self._membership.list_neighbors()} if tick_seconds else set()
         )
         self._token_times = {key: time for key, time in self._token_times.items() if time > now - _ACTIVE_PEER_SECONDS}
-        interval_seconds = min(len(self._token_times) / TOKEN_FRAMES_PER_SECOND, MAX_WAIT_SECONDS)
+        interval_seconds = min(len(self._token_times) / TOKEN_FRAMES_PER_SECOND, MAX_FRAME_WAIT_SECONDS)
         self._token_interval_seconds = interval_seconds if interval_seconds > tick_seconds else 0.0
         self._due_ids |= {key: None for key, time in self._due_times.items() if time <= now or not tick_seconds}
 
@@ -71,7 +69,9 @@ class FramePacer:
     def _defer_batch(self, process_id: ProcessId, added_types: set[type[Struct]]) -> bool:
         if not added_types <= _DEFERRABLE_TYPES:
             return False
-        due_time = self._tick_started_at + (_ECHO_WAIT_SECONDS if added_types == {DelayEcho} else MAX_WAIT_SECONDS)
+        due_time = self._tick_started_at + (
+            _ECHO_WAIT_SECONDS if added_types == {DelayEcho} else MAX_FRAME_WAIT_SECONDS
+        )
         if not added_types <= _PIGGYBACKED_TYPES:
             allowed_time = self._token_times.get(process_id, -inf) + self._token_interval_seconds
             if allowed_time <= self._tick_started_at:

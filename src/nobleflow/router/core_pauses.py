@@ -6,11 +6,7 @@ Clients may have left meanwhile, and their workers' backlog may be read before t
 from enum import Enum, auto
 
 from nobleflow.protocol.clock import Clock
-
-MAX_BILLED_PAUSE_SECONDS = 0.1
-"""The promised time between a client's close and the pause of its billing."""
-LONG_PAUSE_SECONDS = 1.0
-"""Longer than the verification of all readers takes, which must not cause the next one."""
+from nobleflow.protocol.timeouts import LONG_PAUSE_SECONDS, MAX_BILLED_PAUSE_SECONDS
 
 
 class Pause(Enum):

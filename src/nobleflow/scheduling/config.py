@@ -9,8 +9,6 @@ from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 PositiveSeconds = Annotated[float, Meta(gt=0)]
 Share = Annotated[float, Meta(ge=0, le=0.5)]
 
-REPLACEMENT_TIMEOUT_SECONDS = 10.0
-"""Promise 2: a stream is interrupted only after a search of this length."""
 REATTACHMENT_TIMEOUT_SECONDS = 3.0
 """How long a worker may take to reach the stream's leader after a router fault."""
 

@@ -6,6 +6,7 @@ A caller that got neither text nor a receipt pays nothing. See journal/billing-u
 from collections.abc import Callable
 
 from nobleflow.protocol.streams import DoneReason, KeyPolicy
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
 from nobleflow.streams.caller_states import (
     CLOSE_TRANSITIONS,
     RECEIPT_TRANSITIONS,
@@ -21,10 +22,6 @@ from nobleflow.streams.caller_states import (
 from nobleflow.streams.records import Record, Resume, Unread
 from nobleflow.streams.state import StreamState
 
-CANCELLATION_DELAY_SECONDS = 2.0
-"""How long a caller that closed its request has to resume it."""
-REATTACHMENT_SECONDS = 3.0
-"""Longer than a reader searches, so a caller that is still connected can reach a new leader."""
 UNREAD_INTERVAL_SECONDS = 5.0
 _MAX_UNREAD_RECORDS = 60
 MIN_INHERITED_WINDOW_SECONDS = 5.0

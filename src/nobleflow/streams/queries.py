@@ -15,14 +15,13 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import StreamSummary
+from nobleflow.protocol.timeouts import LEDGER_WAIT_SECONDS, SEARCH_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS
 from nobleflow.streams.deletion_lookups import DeletionLookups
 from nobleflow.streams.messages import NOT_FOUND_MESSAGE, Query, QueryResult
-from nobleflow.streams.reader import SEARCH_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS, ReaderContext
+from nobleflow.streams.reader import ReaderContext
 
 QueryCallback = Callable[[StreamSummary | RequestError, int], None]
 
-LEDGER_WAIT_SECONDS = 3.5
-"""For a query that needs the ledger. It outlasts a failover, and ends before the start timeout of a reader."""
 _RETRY_SECONDS = 0.15
 _MAX_QUERY_SECONDS = START_TIMEOUT_SECONDS
 """Its timeout grows while messages are late, but a request is still answered in time."""

@@ -8,7 +8,8 @@ from math import inf
 from typing import NamedTuple
 
 from nobleflow.protocol.streams import NewStream
-from nobleflow.streams.reader import START_TIMEOUT_SECONDS, Reader
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
+from nobleflow.streams.reader import Reader
 
 _BURST_SECONDS = 1.0
 """A queue that is not empty for this long means an overload. Clients hedge only later."""

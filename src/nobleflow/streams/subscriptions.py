@@ -8,6 +8,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
+from nobleflow.protocol.timeouts import READER_LEASE_SECONDS
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.streams.caller import Caller
 from nobleflow.streams.caller_states import ReaderPresence
@@ -25,7 +26,6 @@ from nobleflow.streams.state import StreamState
 from nobleflow.streams.token_log import TokenView
 
 _BACKLOG_TOKENS = 512
-_READER_LEASE_SECONDS = 1.5
 
 
 def build_update(
@@ -76,7 +76,7 @@ class _Subscription:
         return self.grant.renewed_at if self.grant else self.renewed_at
 
     def is_expired(self, read_at: float) -> bool:
-        return self.get_renewal_time() + _READER_LEASE_SECONDS < read_at
+        return self.get_renewal_time() + READER_LEASE_SECONDS < read_at
 
     def revoke_grant(self) -> None:
         if self.grant:

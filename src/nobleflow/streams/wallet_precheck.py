@@ -15,11 +15,10 @@ from typing import NamedTuple
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import GetWallets, LedgerPort, RecordRetry, ReserveStatus, WalletInfo, WalletList
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.timeouts import MAX_RELEASE_WAIT_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
-from nobleflow.streams.caller import CANCELLATION_DELAY_SECONDS
 
 _REFUSAL_MEMORY_SECONDS = 30.0
-MAX_RELEASE_WAIT_SECONDS = CANCELLATION_DELAY_SECONDS + 0.75
 _UNCHECKED_HOLDS_PER_STREAM = 0.03
 """Limits the slots that wallets of unknown balance can hold, relative to the streams that this process leads."""
 _CALM_SECONDS = 1.0

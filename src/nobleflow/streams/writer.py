@@ -7,9 +7,10 @@ from typing import TYPE_CHECKING
 
 from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN, WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
+from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import FINISH_REASONS
-from nobleflow.streams.caller import REATTACHMENT_SECONDS, compute_unread_interval
+from nobleflow.streams.caller import compute_unread_interval
 from nobleflow.streams.context import LeaderContext, RecordSink
 
 if TYPE_CHECKING:

@@ -8,13 +8,8 @@ import pytest
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.streams import KeyPolicy, NewStream
-from nobleflow.streams.caller import (
-    CANCELLATION_DELAY_SECONDS,
-    MIN_INHERITED_WINDOW_SECONDS,
-    REATTACHMENT_SECONDS,
-    UNREAD_INTERVAL_SECONDS,
-    Caller,
-)
+from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
+from nobleflow.streams.caller import MIN_INHERITED_WINDOW_SECONDS, UNREAD_INTERVAL_SECONDS, Caller
 from nobleflow.streams.caller_states import CloseState, ReaderPresence, ReceiptEvent, ReceiptState, SlotState
 from nobleflow.streams.records import Accept, Acknowledge, Assign, Buffer, Open, Resume, Unread
 from nobleflow.streams.state import StreamState

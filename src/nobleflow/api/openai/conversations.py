@@ -18,7 +18,7 @@ from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.identifiers import matches_wallet
 from nobleflow.protocol.ledger import FindDeletions
 from nobleflow.protocol.streams import StreamInfo, StreamSummary
-from nobleflow.streams.wallet_precheck import MAX_RELEASE_WAIT_SECONDS
+from nobleflow.protocol.timeouts import MAX_RELEASE_WAIT_SECONDS
 
 MAX_ITEM_REFERENCES = 256
 

@@ -8,11 +8,11 @@ from dataclasses import dataclass
 from math import inf
 from typing import Protocol, Self
 
-from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import Assignment, NewStream
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.protocol.worker import ClaimResult, compute_tokenization_timeout
 from nobleflow.scheduling.messages import (
     AssignJob,

@@ -9,12 +9,12 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
-from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.dataplane.prefills import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
-from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.handoff.attempts import EMPTY_OUTPUT_VIOLATIONS, is_request_at_fault
 from nobleflow.scheduling.handoff.candidates import Candidates, HandoffContext, SlotQuery
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream

@@ -10,11 +10,11 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.pool_load import build_pool_key
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Denial, JobReport, OfferSlot, Priority, RenewJob, RequestSlot, StopJob
 from nobleflow.scheduling.policy.priorities import RETRY_SECONDS

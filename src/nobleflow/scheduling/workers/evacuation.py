@@ -8,7 +8,8 @@ from typing import Protocol
 from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.protocol.identifiers import is_same_router
-from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.job import Job

@@ -2,9 +2,8 @@
 
 from math import inf
 
-from nobleflow.cluster.lease import LEASE_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, STALL_SECONDS
 
-STALL_SECONDS = 0.5
 _ISOLATION_SECONDS = LEASE_TIMEOUT_SECONDS / 2
 """A process with streams or jobs hears a peer with each renewal, and must suspect itself before a lease expires."""
 _RECOVERY_SECONDS = 1.5

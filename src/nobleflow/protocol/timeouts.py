@@ -1,0 +1,61 @@
+"""The routers' timeouts on which a promise or several packages depend. Importing this module checks their relations."""
+
+# Promises.
+
+REPLACEMENT_TIMEOUT_SECONDS = 10.0
+"""A stream is interrupted only after a search of this length."""
+MAX_SILENCE_SECONDS = 1.0
+"""A response that has started gets a token or a keepalive this often."""
+START_TIMEOUT_SECONDS = 4.0
+"""A request is answered within this time, which is longer than a failover of the ledger."""
+CANCELLATION_DELAY_SECONDS = 2.0
+"""How long a caller that closed its request has to resume it."""
+MAX_BILLED_PAUSE_SECONDS = 0.1
+"""Between a client's reset and the pause of its billing."""
+
+# Ticks, and pauses of this process.
+
+MAX_TICK_SECONDS = 0.1
+"""Heartbeats and lease renewals are sent in ticks."""
+MAX_FRAME_WAIT_SECONDS = 0.15
+"""How long a message to a peer may wait for others."""
+KEEPALIVE_CHECK_SECONDS = 0.25
+"""The longest silence of a response is two of these."""
+STALL_SECONDS = 0.5
+"""After a longer stall of this process, its workers' silence proves nothing."""
+LONG_PAUSE_SECONDS = 1.0
+"""Longer than the verification of all readers takes, which must not cause the next one."""
+
+# Leases of readers and registries at a stream's leader.
+
+RENEWAL_INTERVAL_SECONDS = 0.2
+LEASE_TIMEOUT_SECONDS = 0.7
+"""After it, the holder searches for a new leader."""
+READER_LEASE_SECONDS = 1.5
+"""After it, the leader removes the reader."""
+SEARCH_TIMEOUT_SECONDS = 1.3
+"""Longer than an election. After it, the client is sent to another router."""
+REATTACHMENT_SECONDS = 3.0
+"""How long a leader waits for a caller that may still be connected."""
+
+# Waits within a request.
+
+LEDGER_WAIT_SECONDS = 3.5
+"""For a query that needs the ledger. It outlasts a failover."""
+MAX_RELEASE_WAIT_SECONDS = CANCELLATION_DELAY_SECONDS + 0.75
+"""For the credits that the close of an earlier request releases."""
+
+assert 2 * KEEPALIVE_CHECK_SECONDS + STALL_SECONDS <= MAX_SILENCE_SECONDS, (
+    "a short stall would delay a keepalive too long"
+)
+assert MAX_TICK_SECONDS / 2 < MAX_BILLED_PAUSE_SECONDS, "the time between a tick's two timers would count as a pause"
+assert MAX_BILLED_PAUSE_SECONDS < LONG_PAUSE_SECONDS, "every pause would verify all readers"
+assert RENEWAL_INTERVAL_SECONDS + MAX_TICK_SECONDS + MAX_FRAME_WAIT_SECONDS < LEASE_TIMEOUT_SECONDS, (
+    "a lease would expire while its renewal waits to be sent"
+)
+assert LEASE_TIMEOUT_SECONDS < READER_LEASE_SECONDS, "a leader would remove a reader before that repeats its request"
+assert LEASE_TIMEOUT_SECONDS + SEARCH_TIMEOUT_SECONDS < REATTACHMENT_SECONDS, (
+    "a new leader would cancel the stream of a caller that is still searching for it"
+)
+assert SEARCH_TIMEOUT_SECONDS < LEDGER_WAIT_SECONDS < START_TIMEOUT_SECONDS, "a reader would time out before its query"
+assert MAX_RELEASE_WAIT_SECONDS < START_TIMEOUT_SECONDS, "a request would time out while it waits for released credits"
