@@ -70,6 +70,12 @@ The server reads a seed modulo 2³², and 2³² − 1, which is also −1, asks 
 seed, and now follows the server. A seeded answer has the reference's distribution, but not its text: the server takes all
 draws from one generator, which a call cannot resume.
 
+Rounding remains, because a token that is evaluated in a larger batch gets slightly different logits. With SmolLM2-135M and
+the default `f16` cache, we compared answers of 48 tokens on an idle and on a busy server. Through a worker, 1 of 24 seeds
+differed, and directly on the server 0 of 24. At the differing token, the boundary between two candidates was at a cumulative
+probability of 0.6836 when evaluated alone and 0.6825 in a batch, and the draw lay between them. Only evaluating every
+token alone would remove that, at the price of all batching.
+
 ## Wrong guesses
 
 - `"grammar": ""` does not clear the server's grammar; it selects it. Making it lazy, with a trigger that never comes, does. A
