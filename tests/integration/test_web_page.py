@@ -90,9 +90,9 @@ async def test_turn_continues_after_an_outage_before_its_receipt(cluster, wallet
     await assert_turns_match_cluster(cluster, [turn], wallet)
 
 
-@pytest.mark.parametrize(("waits_for_timeout", "reloads"), [(False, False), (True, True)])
-async def test_cancel_during_an_outage_before_the_receipt_costs_nothing(cluster, wallet, waits_for_timeout, reloads):
-    options = {"has_unreliable_link": True, "waits_for_timeout": waits_for_timeout, "reloads": reloads}
+@pytest.mark.parametrize(("is_long", "reloads"), [(False, False), (True, True)])
+async def test_cancel_during_an_outage_before_the_receipt_costs_nothing(cluster, wallet, is_long, reloads):
+    options = {"has_unreliable_link": True, "is_long": is_long, "reloads": reloads}
     receipt = await run_page(cluster, "cancelDuringOutage", api_key=wallet.api_key, **options)
     async with AsyncClient(cluster.router_urls, wallet.api_key) as client:
         await client.wait_for_settlement(receipt)

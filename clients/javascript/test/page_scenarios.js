@@ -277,13 +277,17 @@ export const recoveryScenarios = {
     return { receipt, turns: await readTurns(page) };
   },
 
+  /** With `is_long`, the Cancel follows the request's timeout, and the outage lasts until the answer is settled. */
   async cancelDuringOutage(page, parameters, link) {
     await page.locator("#send:enabled").waitFor();
     const [receipt] = await Promise.all([link.cutAtAcceptance(), sendPrompt(page)]);
-    if (parameters.waits_for_timeout) await page.locator(".summary", { hasText: "check your connection" }).waitFor();
+    if (parameters.is_long) await page.locator(".summary", { hasText: "check your connection" }).waitFor();
     await cancelAnswer(page);
     await page.locator("#withdrawal", { hasText: "Keep this tab open" }).waitFor();
     await saveScreenshot(page, "withdrawal");
+    const [receiptUrl, headers] = [new URL(`/v1/receipts/${receipt}`, page.url()), { Authorization: `Bearer ${parameters.api_key}` }];
+    const isSettled = async () => (await (await fetch(receiptUrl, { headers })).json()).state === "settled";
+    while (parameters.is_long && !(await isSettled())) await page.waitForTimeout(200);
     await restoreLink(page, parameters, link);
     await waitForWithdrawal(page);
     await page.locator("#wallet", { hasText: /^100,000 credits$/ }).waitFor();
