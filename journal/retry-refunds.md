@@ -84,6 +84,9 @@ A wallet overpays in total only if its lost answers alone exceed the budget: wha
 ## What it costs
 - A retry does not get the lost answer, so workers write it again, and a non-streaming answer starts again at each SDK timeout.
 - A retry beside an identical call makes a delivered answer free, even after a 429. Three tests of concurrent calls now assert that.
+  Under overload it adds up: of 150 identical calls in 10 s to three workers, 48 succeeded, and 35 of those were free on SQLite and 36 on PostgreSQL.
+  Only the budget bounds that. Letting a refused attempt use up the next retry was not built: if that call gives up while an identical one loses its
+  answer, the caller would overpay, and every refusal would need a write.
 - A retry within 15 minutes of the end of a group's hour counts in both hours, and can refund one identical answer in each.
 - A refused retry that is still queued when its router stops causes no refund.
 

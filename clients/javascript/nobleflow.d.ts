@@ -47,7 +47,9 @@ export interface Assignment {
 export interface Receipt {
   state: "reserved" | "settled";
   reserved: number;
+  token_count: number;
   charged: number;
+  refunded: number;
   paid_worker_id: string | null;
   paid_amount: number;
 }
