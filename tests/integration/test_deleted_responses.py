@@ -61,6 +61,7 @@ async def test_holders_beyond_a_partition_serve_nothing_although_one_counts_as_r
         await cluster.kill([retired])
         await retire_router(probe, retired, deleting)
         await wait_until(lambda: is_listed_as_retired(probe, retired, deleting))
+        await asyncio.sleep(5)  # Whatever it stores about the retirement reaches its disk.
         await cluster.kill([deleting])
         await cluster.restart(retired)
         await wait_until_serving(probe, retired)

@@ -165,7 +165,7 @@ async def test_routers_that_all_restart_during_a_ledger_outage_keep_their_revoca
 
     await cluster.kill([*cluster.ledger_nodes, *cluster.routers])
     await asyncio.gather(*map(cluster.restart, cluster.routers))
-    await cluster.wait_until_ready(cluster.routers)
+    await wait_until(lambda: all("router process started" in router.read_log() for router in cluster.routers))
 
     for router in cluster.routers:
         assert (await probe.send_request("GET", path, token=revoked_key, router=router)).status == 401
