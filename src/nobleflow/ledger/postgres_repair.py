@@ -66,7 +66,7 @@ async def repair_damage(connection: asyncpg.Connection, damage: DamageRecord) ->
         # They decide which receipts exist.
         for table in ("totals", "partitions"):
             await _try_repair(connection, table)
-        merged_before = await connection.fetchval("SELECT max(merged_before) FROM totals")
+        merged_before = await connection.fetchval("SELECT merged_before FROM totals WHERE shard = 0")
         if any(is_merged(name, merged_before) for name in suspects):
             tables.add("merged_receipts")
         for table in sorted(tables - {"totals", "partitions"}):
@@ -145,7 +145,7 @@ def _build_retention_filter(table: str) -> str:
     """
     if table == "merged_receipts":
         return f"{_SEGMENT_TIME} / {PARTITION_SECONDS} * {PARTITION_SECONDS} IN (SELECT partition_time FROM partitions)"
-    return "receipt >= (SELECT max(merged_before) FROM totals)" if table.startswith("receipts_") else "true"
+    return "receipt >= (SELECT merged_before FROM totals WHERE shard = 0)" if table.startswith("receipts_") else "true"
 
 
 async def _read_heap_digest(connection: asyncpg.Connection, source: str) -> Decimal:
