@@ -1,5 +1,8 @@
 # Fences from the ledger: stopping copies of a segment that has ended elsewhere
 
+These are the rules of release 0.4.0. [The ledger's confirmation](ledger-confirmation.md) has replaced those for generations and for restarted
+members. The fence after `force-close` and the comparison with settled receipts remain.
+
 ## Problem
 Members can form a quorum although their segment has ended without them: after a `force-close`
 ([open-9](bugs/open-9-second-ending-after-force-close.md)), with a log whose tombstone was lost

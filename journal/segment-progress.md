@@ -86,6 +86,8 @@ stops, matching records of a clean stop on both disks would do, since at most on
 a member would have to erase its record before it answers anyone, so one that cannot write could no longer help another to recover.
 
 ## The model
+These counts precede [the ledger's confirmation](ledger-confirmation.md#the-model), which has the present ones.
+
 `tests/model/check` searches `segment.h`, and tests `progress.h` in every state for every set of processes. It runs one
 fair schedule, so it shows that the rules allow progress; the simulator shows that the timers find it. Appends stay
 deliverable for ever. Votes and reports are atomic. One disk at a time can stop writing, and a restart then returns to what it

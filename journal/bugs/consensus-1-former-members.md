@@ -1,6 +1,6 @@
 # consensus-1: replaced members elected a second leader
 
-Status: open
+Status: fixed
 
 Found by the independent tester of replication (a model).
 
@@ -22,7 +22,7 @@ followers' first write; and restricting only elections, because a paused former 
 processes, and finds two leaders in 13 steps without the rule. Four processes did not finish in 4 minutes or 8 GB, so only the
 simulator covers the replacement of all three members.
 
-## Cost and limits
+## What remained in 0.4.0
 Partly fixed: backups restored on former members still count as old disks. No rule among the routers can change that. Take
 backups of A, B and C at one instant, replace all three, and start the backups where they reach only each other. Their disks
 and messages are those of a power failure at that instant, after which they must advance.
@@ -30,11 +30,11 @@ and messages are those of a power failure at that instant, after which they must
 An independent tester of the open bugs' proofs (a model) confirmed that proof, and noted that the ledger as an arbiter is a
 permitted fix. The ledger now has [each segment's highest generation](../ledger-fences.md#generations), and restored members that
 reach it commit nothing. On real processes, they had ended a stream of 258 delivered tokens with 3; now it ends with 258.
-`tests/simulation/test_generation_fences.py` covers that, a paused former leader, and rightful leaders after a restart, a restore
+Simulations covered that, a paused former leader, and rightful leaders after a restart, a restore
 of the ledger and a lost proposer. The cost is one operation per member for each change or restart, and a recovery that takes at
 least one round trip to the ledger, or 1.5 s during its outage.
 
-Restored members still continue in these cases:
+Restored members still continued in these cases:
 
 - The ledger does not answer two of them within 1.5 s. A later answer stops [each member that gets it](generations-1-obsolete-members-count.md).
 - No later member has reached the ledger since the replacement, or a restore has lost the record, and all their streams are unsettled.
@@ -52,6 +52,9 @@ fix can keep that promise for members that lack the ledger.
 An open segment that loses two disks together now [waits for an operator](history-3-two-empty-disks.md), even under a live leader, and does not fail
 `/readyz`. The first version also stopped [runs that lose one disk at a time](../new-disks.md).
 
-The expected failures in `tests/known_issues/test_journal_issues.py` show what remains:
-`test_consensus_1_restored_former_members_commit_nothing` and
-`test_consensus_1_restored_former_members_do_not_continue_an_open_stream_without_the_ledger`.
+## The rule that closed it
+That promise is withdrawn. Two recovering members count each other's reports only after [the ledger's confirmation](../ledger-confirmation.md), without a timeout.
+
+`tests/simulation/test_ledger_confirmation.py`: `test_restored_former_members_count_no_report`,
+`test_restored_former_members_do_not_continue_an_open_stream` and the random restores. With real processes,
+`tests/integration/test_ledger_fences.py`: `test_former_members_that_start_from_backups_do_not_end_a_stream`.

@@ -26,3 +26,6 @@ get the proposal. Refusing votes: the only holder of the proposal may need one.
 
 **Cost.** One no-op for each such follower. A restarted member that wins an election and loses the leadership again also waits for the
 ledger, until 1.5 s after its start. Two restored members without the ledger remain [consensus-1](consensus-1-former-members.md).
+
+**Since 0.5.0,** former members elect no leader without [the ledger's confirmation](../ledger-confirmation.md), so this rule and its first two tests are gone.
+`test_restored_former_members_count_no_report` in `tests/simulation/test_ledger_confirmation.py` replaces them.

@@ -1,6 +1,6 @@
 # operations-2: an expired stream was revived after the upgrade from 0.2.0
 
-Status: open
+Status: fixed
 
 ## Found
 operations-2, by an independent tester of the operators' tools (a model).
@@ -12,7 +12,7 @@ ran again, with another answer.
 ## Cause
 The horizons were discarded. The peers took the segment for one that their disks lacked, and elected the stale copy.
 
-## Fix
+## The fix in 0.4.0
 The horizons stay. A process takes no copy of an unknown segment from before its horizon, unless a leader sends it or
 its header names this boot. A holder that all other holders refuse in this way writes a real tombstone.
 
@@ -33,7 +33,7 @@ An independent tester of the open bugs' proofs (a model) named two other witness
 returning router's files. Refusing open logs of format 2 without an option was not built. It misses a router that 0.3.0 has
 already started, and the ledger's rule covers old backups too.
 
-What remains:
+What remained:
 
 - If 0.3.0 has started the returning router and rewritten its log, and the ledger does not answer in 1.5 s, the stream runs again.
   Its format is then that of a live segment, which must advance after a restart of all routers during an outage.
@@ -41,20 +41,19 @@ What remains:
 - The obsolete segment waits for `segment force-close`, and its earlier answers may be readable again. A settlement does not
   show that the segment has expired, so no tombstone is written.
 
-A router that has been absent since 0.2.0 must therefore still be wiped.
+A router that has been absent since 0.2.0 therefore had to be wiped.
+
+## The rule that closed it
+Members that recover together wait for [the ledger's confirmation](../ledger-confirmation.md), and their leader for its list of finished receipts,
+both without a timeout and whatever the format of their files. An obsolete or expired copy is deleted once its segment has had no open
+reservation for `retention_seconds`. Until then, the answers that it had archived can be read again.
 
 ## Test
 `tests/simulation/test_journal_tombstones.py`: `test_horizons_of_format_2_end_a_stale_copy` and
 `test_horizons_of_format_2_do_not_end_a_live_segment`. `tests/simulation/test_ledger_fences.py`:
-`test_expired_stream_does_not_run_again_after_its_tombstones_were_lost`,
-`test_expired_stream_of_format_2_does_not_run_again_without_the_ledger` and
-`test_live_stream_of_format_2_needs_the_ledger_only_once`, which change only the version in the files' headers. With real processes,
+`test_expired_stream_does_not_run_again_after_its_tombstones_were_lost`, `test_expired_stream_does_not_run_again_if_the_ledger_fails_after_the_confirmation`
+and `test_obsolete_copies_stay_until_the_last_reservation_of_their_segment_is_closed`. With real processes,
 `tests/integration/test_ledger_fences.py`: `test_backups_of_all_members_do_not_continue_a_settled_stream`.
 
-The expected failures in `tests/known_issues/test_journal_issues.py` show what remains:
-`test_operations_2_expired_stream_does_not_run_again_without_the_ledger` and
-`test_operations_2_obsolete_copy_of_an_expired_segment_is_deleted`.
-
 ## Cost
-A new ledger operation, and one round trip when a restarted member takes over. Not measured.
-After an upgrade directly from 0.2.0, open streams continue only once the ledger has answered.
+After a restart of all routers, open streams continue only once the ledger has answered.

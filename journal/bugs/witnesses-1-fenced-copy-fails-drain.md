@@ -14,7 +14,8 @@ The drain waited for an election and a resignation, which a [fenced copy](../led
 segment, only leaders fenced themselves, so the last member campaigned forever.
 
 ## Fix
-Partly fixed. The drain ignores fenced copies. The last member of an obsolete segment is not fenced, and still exits with 1.
+Partly fixed. The drain ignores fenced copies. The last member of an obsolete segment is not fenced, and still exits with 1
+until the segment is closed by force or [deleted](../ledger-confirmation.md).
 Passing the fence to it in a `VoteReply` caused [absences-1](absences-1-obsolete-flag-fences-current-members.md), and was undone.
 
 ## Test
