@@ -53,7 +53,9 @@ def list_safety_mutations(hosts: list[HostRecord]) -> Iterator[Mutation]:
     yield "payee", row, "paid_amount", row["charged"]
     yield "forged_tokens", final_ids, 0, final_ids[0] | FORBIDDEN_BIT
     yield "fencing", second, "start_offset", second["start_offset"] - 1
-    yield "epochs", second, "worker_id", first["worker_id"]
+    returned = second | {"worker_id": first["worker_id"], "epoch": 3, "start_offset": row["token_count"]}
+    yield "epochs", final.details, "assignments", [first, second, returned]
+    yield "epochs", second, "epoch", first["epoch"]
     worker, wallet = next(worker for worker in host.workers if worker.claims), host.wallets[1]
     yield "prefix", worker.assignments[0], "prefix_checksum", 0
     yield "earnings", worker, "earnings", worker.earnings + 1
@@ -73,7 +75,12 @@ def list_safety_mutations(hosts: list[HostRecord]) -> Iterator[Mutation]:
 def list_timing_mutations(hosts: list[HostRecord], faults: FaultRecord) -> Iterator[Mutation]:
     host = hosts[0]
     interrupted = find_request(
-        host, lambda request, details: request.model == SCARCE_MODEL and "error" in details["end"]
+        host,
+        lambda request, details: (
+            request.model == SCARCE_MODEL
+            and "error" in details["end"]
+            and any(entry["start_offset"] < details["token_count"] for entry in details["assignments"][-1:])
+        ),
     )
     abandoned = find_request(host, lambda _, details: details["end"].get("reason") == "abandoned")
     reading = interrupted.readings[0]
