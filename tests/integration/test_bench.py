@@ -131,15 +131,19 @@ async def test_promises_hold_for_hedging_chat_clients_over_tls_among_misbehaving
     )
 
 
-def write_conversation_workload(path):
-    """`mixed-faults` with every field for conversations, caches, priority and reused connections."""
-    text = WORKLOAD_FILE.read_text()
+def write_conversation_workload(path, api):
+    """`mixed-faults` with every field for conversations, caches, priority and reused connections.
+
+    Routers place native turns without affinity, so those get a fleet of six, in which many meet their last worker.
+    """
+    text = WORKLOAD_FILE.read_text().replace('kind = "worker_outage"', 'kind = "worker_outage"\nworker_share = 0.1')
+    if api == "native":
+        text = text.partition("[[faults]]")[0].replace("count = 8000", "count = 600").replace("0, 2000]]", "0, 500]]")
     for old, new in {
         "[wallets]": CONVERSATIONS_TABLE + "[wallets]",
         "[clients]": "[clients]\nrouter_choice = 'wallet_hash'\nconnection_reuse_share = 0.5\npriority_share = 0.2",
         "[fleet]": "[fleet]\nextra_sequences = 2\ncache = { save_tokens_per_s = 2e4, restore_tokens_per_s = 4e4 }",
         "slots = 4,": "slots = 4, cache_tokens = 20_000,",
-        'kind = "worker_outage"': 'kind = "worker_outage"\nworker_share = 0.1',
     }.items():
         assert old in text
         text = text.replace(old, new)
@@ -150,7 +154,7 @@ def write_conversation_workload(path):
 @pytest.mark.parametrize("options", [{"api": "native"}, {"api": "chat", "tls": True}], ids=["native", "chat"])
 async def test_later_turns_reuse_the_contexts_of_their_conversations(tmp_path, options):
     history = tmp_path / "history"
-    workload_file = write_conversation_workload(tmp_path / "workload.toml")
+    workload_file = write_conversation_workload(tmp_path / "workload.toml", options["api"])
 
     result = await run_bench("bench", workload_file, load_processes=2, history=history, **options)
 
