@@ -70,7 +70,7 @@ if two of them are recovering, so it also shows that a single restart needs none
 | `two_boots` | 3 | 2 | 1 | 0 | 0 | 30,210,639 |
 | `two_boots` | 3 | 1 | 2 | 1 | 0 | 90,986,501 |
 
-The check used to search `new_disks` with two terms, a log of 2 and one change. With the ledger, that search had not finished after 20 minutes
+The check used to search `new_disks` with two terms, a log of 2 and one change. With the ledger, that search had not finished after 25 minutes
 and 6 GB, so the check now uses the two smaller ones above.
 
 Three more weakenings have counterexamples: `expired_segment_is_confirmed` (22 steps), `replaced_members_never_count` (20) and
@@ -88,8 +88,8 @@ Every simulated journal now has a ledger. `run_restored_former_members` in `test
 backups, beside crashes, partitions and outages of the ledger. Its first version chose each backup by age, and 24 seeds did not notice a ledger
 that confirms everything. It now prefers a generation whose members all have a backup, and a test requires that it notices.
 
-No seed failed: 500 of that run, with 3,453 restored copies, 100 each with second boots and new disks, 300 of the journal with changes of
-members, and of the whole cluster 800 of `faults` and 40 of `attrition`.
+No seed failed: 500 of that run, with 3,453 restored copies, 100 each with second boots and new disks, 450 of the journal (300 with changes of
+members), and of the whole cluster 800 of `faults` and 40 each of `attrition` and `lasting`.
 
 `tests/integration/test_ledger_fences.py` runs restored former members, members that were powered off for a forced close, and full and rolling
 restarts without the ledger. Each of the 11 mutants of the rule in `tests/mutation/journal.toml` fails a test.
