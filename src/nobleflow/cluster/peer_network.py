@@ -19,7 +19,7 @@ from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.protocol.identifiers import ProcessId
 
-PEER_SERVICE = "peer/4"
+PEER_SERVICE = "peer/5"
 """Changing it rules out a rolling upgrade. router/peer_frames.py lists what a release may add instead."""
 IDLE_TIMEOUT_SECONDS = 10.0
 KEPT_LINK_COUNT = 128

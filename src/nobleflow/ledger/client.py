@@ -52,7 +52,7 @@ from nobleflow.protocol.ledger import (
     WorkerAccount,
 )
 
-LEDGER_SERVICE = "ledger/1"
+LEDGER_SERVICE = "ledger/2"
 """The `LinkOptions.service` of the ledger's links."""
 FLUSH_INTERVAL_SECONDS = 0.02
 """The least time between two batches. An idle client sends at once."""
