@@ -11,13 +11,14 @@ worker sends its tokens again. A loaded process is often 0.1 s late, and each ve
 
 ## The rule
 
-`PauseDetector` measures the time between two steps of the core, and the thread's CPU time within it.
+`PauseDetector` measures the time since the last timer, which shows that the event loop has polled its sockets. It also measures the
+gap since the core's previous step, and the thread's CPU time within that.
 
 | Time without handling input | Local reader | Reader on another process |
 |---|---|---|
-| Over 0.1 s, mostly this process's own work | Verified only if the kernel has its FIN or reset | Not checked |
-| Over 0.1 s without running | The same | Verified |
-| Over 1 s | Verified | Verified |
+| Over 0.1 s, in which the process kept running | Verified only if the kernel has its FIN or reset | Not checked |
+| Over 0.1 s without running, in one gap | The same | Verified |
+| Over 1 s in one gap | Verified | Verified |
 
 Asking the kernel is one `getsockopt`, and delays no connected reader. It does not find a half-open client, but that is billed for 5 s
 without any pause too. Most readers are local, except after a router's failure, which is when a process is busiest. So its own work
@@ -25,3 +26,57 @@ never causes their verification.
 
 A stream is not verified twice in 3 s without a token in between. Otherwise pauses that follow each other faster than a round trip would
 stop it for good.
+
+**A wrong guess.** The first version measured only the gap between two steps. In a benchmark whose event loop was late 42 times, by up
+to 0.61 s, it detected nothing: a starved iteration consists of many short steps. So the time since the last timer counts too.
+
+## Measurements
+
+`nobleflow bench` ran for 45 s with the evening peak's requests, answers of at most 700 tokens, and three routers on one core. The
+machine was busy with other work, so many runs were invalid (*) because the load generator lagged. "All" is the simple alternative,
+which verifies every reader after any gap of 0.1 s. Each cell lists its runs, and stalls are in seconds.
+
+A saturated core (scale 0.032), with one router killed:
+
+| Variant | Streams verified | Tokens/s | p99 stall of unaffected streams | Violations |
+|---|---|---|---|---|
+| Before | 0, 0, 0 | 56,158*, 59,734*, 59,736 | 0.71, 0.59, 0.44 | None |
+| All | 11,287, 9,305, 0 | 27,462*, 20,874*, 59,155 | 18.6, 0.77, 0.41 | In the first two runs |
+| **The rule** | 0, 1, 0 | 60,028*, 59,104*, 59,207 | 0.57, 0.39, 0.36 | None |
+
+"All" collapsed in two of three runs, and in a fourth at scale 0.035: it rejected over 60% of the requests, and each verification caused
+the next. With a busy loop on the same core (scale 0.03), the rule and the old code ran side by side twice:
+
+| Variant | Late iterations | Streams verified | Tokens/s | p99 stall of unaffected streams | CPU, µs/token |
+|---|---|---|---|---|---|
+| Before | 4, 85* | 0, 0 | 55,023, 52,536 | 0.36, 0.68 | 13.3, 16.5 |
+| **The rule** | 4, 80* | 0, 6 | 55,097, 51,848 | 0.38, 0.69 | 13.7, 16.6 |
+
+Fourteen `SIGSTOP`s of 0.3 s (scale 0.022):
+
+| Variant | Streams verified | p50 stall at the seventh | p99 added latency | CPU, µs/token |
+|---|---|---|---|---|
+| Before | 0, 0, 0 | 0.37, 0.37, 0.40 | 0.36, 0.32, 0.37 | 17.1, 15.5, 18.2 |
+| All | 4,263, 4,286 | 0.52, 0.60 | 0.43, 0.48 | 16.0, 17.7 |
+| **The rule** | 59, 51, 48 | 0.49*, 0.45*, 0.38* | 0.41, 0.38, 0.38 | 19.0, 18.9, 18.4 |
+
+The load generator was late in those three runs of the rule and in none of the others, and the median stall of their unaffected streams was
+0.13 s instead of 0.08 s. Only the third run of each ran side by side.
+
+## The charges on starved machines
+
+Four reports (open-3, open-4, open-6 and open-15) say only that on starved machines a few callers paid up to 79 credits after leaving, or
+without reading a receipt. To imitate that, a real leader was stopped again and again for 0.12 to 0.33 s, while clients left at random times.
+
+| Clients that paid for over 4 tokens that they did not get | Local | On another router |
+|---|---|---|
+| Before | 17 of 36 | 2 of 36 |
+| The rule | 3 of 36, and 2 of 60 | 2 of 36, and 1 of 60 |
+
+In the run of 120 clients, the 56 that left during a pause paid for at most one such token. The three that paid more had left within 8 ms after
+a pause, so they were still connected when their backlog was accepted.
+
+So the charges after leaving were probably of this kind, but not all of them are closed. With pauses of up to 0.55 s, another router took over, and 12
+of 36 local clients still paid for up to 18 tokens (before: 18 of 36). Their reader was then on a silent router, which a leader trusts for 2.5 s.
+That is a documented limit. A charge without a receipt is now [refunded](callers-without-a-receipt.md) if the client reports it. The late
+keepalives of those reports are a lack of CPU.

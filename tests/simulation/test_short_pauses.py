@@ -99,7 +99,7 @@ def test_remote_reader_advances_although_pauses_follow_faster_than_its_verificat
 
     while not client.is_finished and cluster.events.now < 60:
         pause_routers(cluster, cluster.routers[:1], 0.15)
-        cluster.advance_time(0.01)
+        cluster.advance_time(0.002)
 
     assert client.end == ("stop", ANSWER_LENGTH)
     assert client.get_longest_stall() < 1.5
