@@ -6,9 +6,9 @@ import dataclasses
 import sys
 from pathlib import Path
 
-from audit.doctored import check_doctored_records
 from audit.load import LoadOptions, run_load
 from audit.local import run_in_namespaces, run_local_cluster
+from audit.mutated_records import check_mutated_records
 from audit.records import read_records
 from audit.report import check_records, print_report
 from audit.scenarios.runner import run_scenario, run_scenarios
@@ -48,7 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--record-only", action="store_true")
     for name, description in [
         ("check", "check the records of all hosts together"),
-        ("doctor", "show that each check fails on a doctored copy of a passing record"),
+        ("mutate", "show that each check fails on a mutated copy of a passing record"),
     ]:
         commands.add_parser(name, help=description).add_argument("directories", type=Path, nargs="+")
     scenarios = commands.add_parser("scenarios", help="run directed checks, each on a new cluster; needs root")
@@ -70,8 +70,8 @@ def run_main() -> int:
         return 0 if asyncio.run(run_scenario(options.patterns[0], options.output_directory)) else 1
     if options.command == "scenarios":
         return 0 if run_scenarios(options.patterns, options.output_directory, options.jobs) else 1
-    if options.command == "doctor":
-        return 0 if check_doctored_records(options.directories) else 1
+    if options.command == "mutate":
+        return 0 if check_mutated_records(options.directories) else 1
     if options.command == "local":
         if not options.is_isolated:
             return run_in_namespaces(options)

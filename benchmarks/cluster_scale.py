@@ -18,10 +18,10 @@ import logging
 from collections import Counter
 from statistics import mean, quantiles
 
-from nobleflow.router import core as router_core
-from nobleflow.router.core_config import CoreConfig
-from nobleflow.router.core_load import compute_batching_share
-from nobleflow.streams import segment_allocator
+from nobleflow.router.core import router_core
+from nobleflow.router.core.config import CoreConfig
+from nobleflow.router.core.load import compute_batching_share
+from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.steady_load import SteadyLoad
 

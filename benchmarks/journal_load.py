@@ -25,10 +25,10 @@ import msgspec
 import uvloop
 
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.file_storage import FileStorage
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.storage.file_storage import FileStorage
 
 PROCESS_IDS = (1, 2, 3)
 OLD_SEGMENTS_PER_PROCESS = 11

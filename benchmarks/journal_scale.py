@@ -12,8 +12,8 @@ from collections import Counter
 
 import msgspec
 
-from tests.simulation.journal_cluster import JournalCluster
-from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.journal.cluster import JournalCluster
+from tests.support.simulation.memory_storage import MemoryDisk
 
 QUIET_SEGMENT_COUNT = 40
 """Led by each process: four for each 30 s of the resume window."""

@@ -20,11 +20,11 @@ from pathlib import Path
 import lmdb
 
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.file_storage import FileStorage
-from nobleflow.journal.health import MonitoredStorage, RunningClock
-from nobleflow.journal.records import Record, add_checksum
-from nobleflow.journal.storage import DeleteFile, StorageCompletion
-from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.journal.consensus.health import MonitoredStorage, RunningClock
+from nobleflow.journal.storage.file_storage import FileStorage
+from nobleflow.journal.storage.interface import DeleteFile, StorageCompletion
+from nobleflow.journal.storage.records import Record, add_checksum
+from nobleflow.journal.storage.write_ahead_log import WriteAheadLog
 
 TICK_SECONDS = 0.01
 TICKS_PER_SEGMENT = 1000

@@ -29,8 +29,8 @@ import psutil
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.binaries import find_postgres_directory
-from nobleflow.ledger.postgres_mirror import repeat_in_mirror
 from nobleflow.ledger.state import PARTITION_SECONDS
+from nobleflow.ledger.storage.postgres_mirror import repeat_in_mirror
 from nobleflow.localcluster import PortAllocator
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.link import LinkOptions

@@ -128,7 +128,7 @@ generation could be joined to the second. The same worker gets a new epoch inste
 ## Rejections at scale
 
 Gossip only orders the pools; a request asks up to five. After a search has failed, that wallet's requests ask no other
-process for 0.1 s. `python -m tests.simulation.test_admission_at_scale` runs the real pools and search for 64 processes
+process for 0.1 s. `python -m tests.simulation.admission.test_admission_at_scale` runs the real pools and search for 64 processes
 at 4,000 requests/s for 60 s, with gossip 1 s old, streams of 15 s that are only timers, and Zipf wallets:
 
 | Case | Slots in use | Rejected, of about 240,000 | Messages per request |

@@ -71,7 +71,7 @@ index, so all successors sat on four machines. [Overload](overload.md) has the o
 | A busy leader deals its streams to four open segments, each with another first follower, which wins the takeover. | Busiest survivor 1.25 times the mean instead of 1.9. Below 200 streams there is one segment, and it is still 1.7 to 2.2. | Four followers instead of two: 227 calm frames instead of 157, and 3 to 7% of CPU in the table above. `MAX_OPEN_SEGMENTS = 2` takes that back, and had the longer storm tail in all three clusters. |
 | The routers' order rotates from one process index to the next. | Among 24 or 32 routers of four, the successors are on at least eight machines instead of four. | More pairs of machines share a segment. With 16 routers, a few have only 14 distinct successors. |
 | A process's workers keep their spare connections on about 16 processes. Together, a router's processes still cover many. | A new leader gets runs from 16 peers instead of all. Not measured alone. | Those 16 get a quarter more workers. |
-| The pacer (`router/core_pacing.py`): at most 300 token frames to non-neighbors, and confirmations of leases ride in other frames. | After a kill among 64: mean 970 to 713 frames, busiest process 3,368 to 2,174, busiest router 9,489 to 6,538. Storm: 473 to 441. | With more than 18 such peers, their tokens wait up to three ticks. |
+| The pacer (`router/core/pacing.py`): at most 300 token frames to non-neighbors, and confirmations of leases ride in other frames. | After a kill among 64: mean 970 to 713 frames, busiest process 3,368 to 2,174, busiest router 9,489 to 6,538. Storm: 473 to 441. | With more than 18 such peers, their tokens wait up to three ticks. |
 | Rebalancing moves the latest arrivals, only as many as are lacking, and none while workers still connect. | A restarted router gets its own workers back. Not measured alone. | Busy workers move too, and their tokens are relayed. |
 
 Redirecting clients to the leader was not built: behind a load balancer or `SO_REUSEPORT`, no URL names a process.
@@ -118,7 +118,7 @@ Rebalancing reads every peer's load every 2 s, and a draining process in every t
 
 ## Uneven clusters
 
-`tests/simulation/test_uneven_clusters.py` has a neighborhood that loses half of its workers, a hot wallet, routers of 1 to 8
+`tests/simulation/router/test_uneven_clusters.py` has a neighborhood that loses half of its workers, a hot wallet, routers of 1 to 8
 processes, a zone's power loss, and growth from 3 routers to 40 and back. `tests/integration/test_cluster_growth.py` also
 passed once with 42 real routers. The `large` scenario passed 350 seeds, 200 of them with every process batching.
 

@@ -12,7 +12,7 @@ Figures below are from a 32-core AMD EPYC virtual machine with ext4 on a virtual
 ## Partitions
 | Option | Outcome |
 |---|---|
-| A TCP proxy on each link | Not built. The proxy's kernel acknowledges the bytes, so `TCP_USER_TIMEOUT` never fires, and every advertised address (gossip, etcd, replication) would need rewriting. It is kept for one job that it does well: stalling a chosen ledger message (`tests/integration/ledger_proxy.py`). |
+| A TCP proxy on each link | Not built. The proxy's kernel acknowledges the bytes, so `TCP_USER_TIMEOUT` never fires, and every advertised address (gossip, etcd, replication) would need rewriting. It is kept for one job that it does well: stalling a chosen ledger message (`tests/support/integration/ledger_proxy.py`). |
 | nftables rules on the host's loopback, by port | Not built. It edits the host's firewall, and outgoing connections have no port that identifies their node. |
 | A namespace per node, rules inside it | Not built. A packet dropped in the sender's own output hook is a local error for TCP, not a loss on the wire, and dropping at the receiver would put rules on the host for clients and workers. |
 | **A namespace per node, rules on a bridge in a further namespace** | Chosen. Packets vanish between the hosts. The host gains one veth device and no rule. |

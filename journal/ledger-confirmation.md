@@ -84,7 +84,7 @@ two changes and about 26 steps, and we stopped that search after four minutes. A
 rules for unverified and obsolete logs concern runs outside the assumptions, so they are not in the model either.
 
 ## Simulations and real processes
-Every simulated journal now has a ledger. `run_restored_former_members` in `tests/simulation/identity_faults.py` restores former members from
+Every simulated journal now has a ledger. `run_restored_former_members` in `tests/simulation/journal/identity_faults.py` restores former members from
 backups, beside crashes, partitions and outages of the ledger. Its first version chose each backup by age, and 24 seeds did not notice a ledger
 that confirms everything. It now prefers a generation whose members all have a backup, and a test requires that it notices.
 

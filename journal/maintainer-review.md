@@ -34,7 +34,7 @@ PostgreSQL and etcd came from conda-forge: **systemd and Debian's etcd were not 
 |---|---|
 | Imports pointed one way, but nothing enforced it. | A test reads the table in `docs/architecture.md`. It also checks for cycles, for clocks and I/O in the stream logic, and the links in all Markdown. |
 | `scheduling/workers/session.py`, 434 lines: frames, commands, slots, pings and timers | The session (241 lines), `job_table.py`, `monitor.py`, `pings.py` and `context.py` |
-| `streams/leader.py`, 407 lines: the stream and its workers | The leader (325 lines) and `assigner.py` |
+| `streams/leader/stream_leader.py`, 407 lines: the stream and its workers | The leader (325 lines) and `assigner.py` |
 | Most commands repeated four or five connection parameters. | Two dataclasses and one decorator. The flags are unchanged. |
 | Two copies each: the prefill cost model, the claim limits, two literal types, three benchmark constants, a test event queue | One each |
 | A PostgreSQL launcher in the product that only tests and a benchmark used | Moved to `tests/` |

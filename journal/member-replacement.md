@@ -72,7 +72,7 @@ both survivors adopt its generation first.
 
 ## What the simulations and real processes found
 
-`python -m tests.simulation.journal_faults 0 400 configurations` changes configurations at random, also of healthy members, under all
+`python -m tests.simulation.journal.faults 0 400 configurations` changes configurations at random, also of healthy members, under all
 of the journal's faults. `python -m tests.simulation.cluster attrition 200 100` loses or retires routers for good under
 long streams. Both pass. Before configurations named the added boot, 2,000 and 200 seeds passed, as did 300 of `faults`, half
 of which shorten the delays to a second or less.

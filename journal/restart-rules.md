@@ -11,7 +11,7 @@ unanimous election without a term exchange, and the checker found three ways to 
 a counterexample for each weaker reading of the corrected rules. `src/nobleflow/journal/README.md` states the rules.
 
 ## Do the tests notice a weaker rule?
-`tests/simulation/test_journal_restart_rules.py` scripts those counterexamples against the production code, up to the
+`tests/simulation/journal/test_restart_rules.py` scripts those counterexamples against the production code, up to the
 step that the rule forbids. We weakened a copy of the code in 21 ways, one at a time, and ran that file and 150 seeds of
 the random simulation. The unchanged code passes both.
 
@@ -45,7 +45,7 @@ assumption instead of a rule (two lossy members, a lost vote that is not counted
 recovery ends) and have no test.
 
 ## What the random simulation found
-`python -m tests.simulation.journal_faults FIRST LAST` runs 20 s of loss, duplication, delay, partitions, pauses, slow and
+`python -m tests.simulation.journal.faults FIRST LAST` runs 20 s of loss, duplication, delay, partitions, pauses, slow and
 full disks, bit flips and crashes with intact, old and empty disks per seed. It then requires every segment to close,
 every member to serve every entry, and every log to leave the disk. Seeds 0 to 6,999 pass.
 

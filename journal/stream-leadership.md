@@ -72,7 +72,7 @@ pointed at each other.
 |---|---|
 | One flat table of the leader's phases times the handoff's states | Rejected. The handoff's eleven active states exist in only one phase, so the product would add nothing. |
 | One class for both | Rejected. It would have 900 lines, and placement policy would be edited beside billing. |
-| **A hierarchy: `streams/phases.py`, with `handoff_states.py` as the substates of JOURNALING** | Chosen. The leader receives every event. The handoff reads a `StreamView`, and returns `StartEpoch` or `EndStream`. |
+| **A hierarchy: `streams/leader/phases.py`, with `handoff_states.py` as the substates of JOURNALING** | Chosen. The leader receives every event. The handoff reads a `StreamView`, and returns `StartEpoch` or `EndStream`. |
 
 The phase table is executed. The handoff's table of rules is too, but its transitions are a description, because its
 state is derived from the jobs and the time on each call. A repository test refuses any assignment to another object's

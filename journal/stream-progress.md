@@ -58,7 +58,7 @@ answer is confirmed in the same way, and costs its first worker nothing unless i
 ## Results
 
 Simulated time until a 20-token answer ends, with one correct worker on another router and faulty ones that look best
-(`tests/simulation/test_stream_progress.py`). Without faulty workers it is 1.1 s. All of them fake steps and
+(`tests/simulation/scheduling/test_stream_progress.py`). Without faulty workers it is 1.1 s. All of them fake steps and
 heartbeats. Our first test workers did not, so the failure detector caught them in 0.2 s and the tests proved little.
 
 | Faulty workers | 1 | 2 | 12 | 40 | 100 |

@@ -28,7 +28,7 @@ At 70 ms it also added 40 to 75 ms to the median stall. And in large clusters th
 | Each step of a handoff waited for a tick: the close, the acceptance, `ASSIGN`, the first token. | By reading | Closes, and the connections of workers that are about to continue a stream, are read at once. A later epoch's `ASSIGN` and any run that arrives between ticks are proposed at once, at most four times per tick. |
 | Handshakes and requests ran 5 ms before the tick, and delayed it. | By calculation: four requests of 2.5 ms per tick on average, and ten in the worst 1% | They and the periodic stream checks run halfway between two ticks. |
 
-Only the first was timed by itself, [below](#two-later-comparisons). `tests/simulation/test_batching.py` requires that a relayed token waits for one
+Only the first was timed by itself, [below](#two-later-comparisons). `tests/simulation/router/test_batching.py` requires that a relayed token waits for one
 tick with skewed clocks.
 
 A wrong guess: that detection is late by the tick's rounding. A stall begins when the last token is *delivered*, which is

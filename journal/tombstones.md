@@ -6,7 +6,7 @@ segment from its old log. Release 0.2.0 kept 1,024 tombstones. It reduced older 
 among them for each opener, and took every unknown segment from before the horizon for expired.
 
 That inference is wrong for a segment that is still open, and for an opener whose clock has moved back.
-`tests/simulation/test_journal_tombstones.py` reproduces each consequence with the old defaults:
+`tests/simulation/journal/test_tombstones.py` reproduces each consequence with the old defaults:
 
 | Steps | Result in 0.2.0 |
 |---|---|

@@ -12,6 +12,13 @@ import pytest
 
 from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator, PrivilegeError
 
+pytest.register_assert_rewrite("tests.support")
+pytest_plugins = [
+    "tests.support.integration.billing_scenarios",
+    "tests.support.unit.api",
+    "tests.support.unit.ledger_nodes",
+]
+
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None)
 hypothesis.settings.load_profile("seeded")
 

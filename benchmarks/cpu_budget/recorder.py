@@ -46,7 +46,7 @@ def count_stacks(sampler):
 
 
 def patch_core():
-    from nobleflow.router.core import RouterCore
+    from nobleflow.router.core.router_core import RouterCore
 
     def initialize_and_record(core, initialize=RouterCore.__init__, **options):
         initialize(core, **options)

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from random import Random
 from typing import Any, Literal
 
-from nobleflow.ledger.scans import Scanner
-from nobleflow.ledger.storage import ALL_SHARDS, LedgerStorage, StorageUnavailableError
-from nobleflow.ledger.transactions import LocalWriter
+from nobleflow.ledger.service.scans import Scanner
+from nobleflow.ledger.service.transactions import LocalWriter
+from nobleflow.ledger.storage.interface import ALL_SHARDS, LedgerStorage, StorageUnavailableError
 from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.identifiers import build_segment_id
 from tests.integration.ledger.support import build_reserve

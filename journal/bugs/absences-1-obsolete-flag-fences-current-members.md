@@ -10,7 +10,7 @@ A member that had been fenced among restored backups met the current members, wh
 The first fix of [witnesses-1](witnesses-1-fenced-copy-fails-drain.md) passed `is_obsolete` to each candidate, even to one with a later log.
 
 ## Fix and test
-That part is undone. `test_obsolete_copy_does_not_fence_members_with_later_logs` in `tests/simulation/test_ledger_fences.py`
+That part is undone. `test_obsolete_copy_does_not_fence_members_with_later_logs` in `tests/simulation/journal/test_ledger_fences.py`
 fails if `VoteReply` passes the flag again. It marks the lagging copy as obsolete directly, without restoring backups.
 
 ## Cost

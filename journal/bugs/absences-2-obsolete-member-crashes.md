@@ -14,7 +14,7 @@ entry that it has committed. It logs an error, and recovers with an empty log. A
 
 **Rejected option.** Keeping the copy as diverged, as after a forced close. It would count toward commits without being able to lead.
 
-**Tests.** `tests/simulation/test_ledger_confirmation.py`: `test_restored_member_rejoins_the_current_leader` and
+**Tests.** `tests/simulation/billing/test_ledger_confirmation.py`: `test_restored_member_rejoins_the_current_leader` and
 `test_forked_member_replaces_its_entries_and_items`.
 
 **Cost.** The member fetches the whole segment again. What it confirmed in the meantime is [consensus-1](consensus-1-former-members.md).

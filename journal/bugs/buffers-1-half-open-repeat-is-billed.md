@@ -21,7 +21,7 @@ at every change of leader.
 
 **Test.** `test_non_streaming_repeat_of_a_stream_with_tokens_is_billed_only_if_verified` and
 `test_non_streaming_reader_is_verified_when_a_streaming_repeat_makes_its_answer_chargeable` in
-`tests/simulation/test_proof_of_presence.py`, and
+`tests/simulation/billing/test_proof_of_presence.py`, and
 `test_verification_without_a_probe_byte_waits_for_a_tcp_keepalive` in `tests/unit/api/test_connections.py`.
 
 **Cost.** Such a repeat waits for a round trip to its client, or up to 2 s if no byte is left. Not measured.

@@ -12,7 +12,7 @@ be slow, so it gets no buffered token, which an END could discard, until its ver
 
 **Test.** `test_non_streaming_repeat_does_not_wait_for_a_half_open_streaming_attempt` and
 `test_unverified_streaming_reader_gets_buffered_tokens_only_once_they_are_chargeable` in
-`tests/simulation/test_proof_of_presence.py`.
+`tests/simulation/billing/test_proof_of_presence.py`.
 
 **Cost.** If both readers are present and the non-streaming one is verified first, the stream has two more records, and
 the limit on unpaid work applies to the repeat.

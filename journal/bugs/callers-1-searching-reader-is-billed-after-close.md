@@ -10,6 +10,6 @@
 expire, so that the leader does not attribute the loss to the wallet.
 
 **Test.** `test_billing_pauses_if_a_reader_closes_while_it_searches_for_the_leader` in
-`tests/simulation/test_proof_of_presence.py`.
+`tests/simulation/billing/test_proof_of_presence.py`.
 
 **Cost.** Up to three messages for such a close.

@@ -11,6 +11,6 @@ repeat causes none.
 **Fix.** A non-streaming reader never counts as having delivered the receipt.
 
 **Test.** `test_refused_non_streaming_repeat_does_not_prevent_the_withdrawal` in
-`tests/simulation/test_proof_of_presence.py`.
+`tests/simulation/billing/test_proof_of_presence.py`.
 
 **Cost.** None.

@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_call_pays_once_if_its_first_attempt_arrives_between_two_retries` in `tests/simulation/test_retry_refunds.py`. The rest of
+`test_call_pays_once_if_its_first_attempt_arrives_between_two_retries` in `tests/simulation/billing/test_retry_refunds.py`. The rest of
 this file describes 0.4.0, in which a retry joined a stream.
 
 **Found by** an independent tester of the fixes to charges, pay and rotation (a model), and as trace-1 by an

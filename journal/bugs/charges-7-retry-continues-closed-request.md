@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_retry_of_a_lost_answer_pays_once_if_an_identical_request_has_just_closed` in `tests/simulation/test_retry_refunds.py`. The
+`test_retry_of_a_lost_answer_pays_once_if_an_identical_request_has_just_closed` in `tests/simulation/billing/test_retry_refunds.py`. The
 rest of this file describes 0.4.0, in which a retry joined a stream.
 
 **Found by** an independent tester of the fixes to charges, pay and rotation (a model).

@@ -22,7 +22,7 @@ Cancelling at once if there is no other reader would break a resume within the 2
 
 ## Test
 
-`test_close_that_a_transport_reports_has_the_same_effect` in `tests/simulation/test_cancellations.py`, and for both
+`test_close_that_a_transport_reports_has_the_same_effect` in `tests/simulation/billing/test_cancellations.py`, and for both
 languages `test_closing_a_stream_cancels_it_unless_the_caller_can_resume` in `tests/unit/client/test_openai_transport.py`.
 
 ## Cost

@@ -24,7 +24,7 @@ lost the response. Its key is derived from the body, so that stream may be an ea
 
 ## Test
 
-`test_cancelled_whole_answer_does_not_start_again` in `tests/simulation/test_cancellations.py`.
+`test_cancelled_whole_answer_does_not_start_again` in `tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ Reading the wallet before every request would add a ledger call to the common ca
 
 ## Test
 
-`tests/simulation/test_sdk_calls.py`: `test_request_after_a_close_is_not_shortened_by_the_closed_request`.
+`tests/simulation/billing/test_sdk_calls.py`: `test_request_after_a_close_is_not_shortened_by_the_closed_request`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ If more than eight full pools have workers, a slot that gossip does not show yet
 
 ## Test
 
-`test_request_finds_a_slot_that_has_just_become_free_in_a_distant_pool` in `tests/simulation/test_promised_capacity.py`.
+`test_request_finds_a_slot_that_has_just_become_free_in_a_distant_pool` in `tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A pool compares itself with all pools that advertise a slot, and stops at the fi
 
 ## Test
 
-`test_one_slot_is_kept_for_a_new_wallet_among_many_processes` in `tests/simulation/test_promised_capacity.py`.
+`test_one_slot_is_kept_for_a_new_wallet_among_many_processes` in `tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

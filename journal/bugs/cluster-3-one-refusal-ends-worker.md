@@ -20,7 +20,7 @@ a worker [finish its jobs](known-17-model-change-interrupts.md).
 ## Test
 
 The tests of permanent rejections in `tests/unit/worker/test_reconnection.py`, and
-`test_answer_continues_on_routers_that_do_not_serve_its_model` in `tests/simulation/test_correct_workers.py`.
+`test_answer_continues_on_routers_that_do_not_serve_its_model` in `tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

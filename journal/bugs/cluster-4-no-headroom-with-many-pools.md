@@ -17,7 +17,7 @@ Each pool adds the remainder of the pools with lower process ids, so the fleet's
 ## Test
 
 `test_headroom_and_the_slot_for_a_new_wallet_are_kept_once_for_all_pools` in
-`tests/simulation/test_promised_capacity.py`.
+`tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ connected until one accepts them.
 
 ## Test
 
-`test_idle_worker_leaves_a_router_without_a_quorum` in `tests/simulation/test_correct_workers.py`.
+`test_idle_worker_leaves_a_router_without_a_quorum` in `tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

@@ -25,8 +25,8 @@ Workers' messages are not forwarded. A leader uses only the pools that it reache
 Forwarding was not measured under load.
 
 ## Test
-`tests/simulation/test_member_selection.py`: `test_member_that_cannot_reach_the_leader_serves_a_resume`, and
-`tests/simulation/test_forwarded_reads.py`.
+`tests/simulation/journal/test_member_selection.py`: `test_member_that_cannot_reach_the_leader_serves_a_resume`, and
+`tests/simulation/streams/test_forwarded_reads.py`.
 
 ## Cost
 While the link is cut, each new segment of the two separated routers changes its leader once. Forwarded tokens take one

@@ -21,7 +21,7 @@ Sending the receipt only after the pool has confirmed the preparation would add 
 ## Test
 
 `test_slot_of_an_accepted_stream_outlasts_a_stall_of_the_link_to_its_pool` in
-`tests/simulation/test_promised_capacity.py`.
+`tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

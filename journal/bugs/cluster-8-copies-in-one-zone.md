@@ -17,7 +17,7 @@ prefers another zone to a former member.
 `status` does not compare zones, so it can be healthy for a few seconds before the copies have moved.
 
 ## Test
-`tests/simulation/test_member_selection.py`: `test_copies_return_to_separate_zones`.
+`tests/simulation/journal/test_member_selection.py`: `test_copies_return_to_separate_zones`.
 
 ## Cost
 After a zone's return, the segments that lack it are copied to it, at the catch-up rate.

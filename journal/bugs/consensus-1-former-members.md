@@ -55,6 +55,6 @@ An open segment that loses two disks together now [waits for an operator](histor
 ## The rule that closed it
 That promise is withdrawn. Two recovering members count each other's reports only after [the ledger's confirmation](../ledger-confirmation.md), without a timeout.
 
-`tests/simulation/test_ledger_confirmation.py`: `test_restored_former_members_count_no_report`,
+`tests/simulation/billing/test_ledger_confirmation.py`: `test_restored_former_members_count_no_report`,
 `test_restored_former_members_do_not_continue_an_open_stream` and the random restores. With real processes,
 `tests/integration/test_ledger_fences.py`: `test_former_members_that_start_from_backups_do_not_end_a_stream`.

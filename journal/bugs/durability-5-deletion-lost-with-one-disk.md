@@ -17,7 +17,7 @@ limits](../erasure-recovery.md)). `status` calls the segment unavailable meanwhi
 That left the cases in which no holder sees a loss. The fix of [replicas-4](replicas-4-deletion-lost-with-old-disk.md) covers them.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_holders_wait_for_the_only_disk_that_may_have_a_deletion`.
+`tests/simulation/journal/test_erasures.py`: `test_holders_wait_for_the_only_disk_that_may_have_a_deletion`.
 
 ## Cost
 In that state all ended streams of the segment get 503, until B returns or an operator runs `segment force-close`.

@@ -38,7 +38,7 @@ workers in all: three with cancelled requests, and four with its last one.
 
 ## Test
 
-`tests/simulation/test_harmful_prompts.py`, and the tests of reports in `tests/unit/worker/test_llama.py`.
+`tests/simulation/scheduling/test_harmful_prompts.py`, and the tests of reports in `tests/unit/worker/test_llama.py`.
 
 The tester's first script no longer crashes any server. Its 60,000 tokens exceed the slot's 32,768, which the worker now
 finds by counting pieces of 8,192 characters (edge-7). With twice the context it crashes four.

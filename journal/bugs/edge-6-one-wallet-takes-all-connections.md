@@ -24,7 +24,7 @@ wallet that pays for its streams.
 
 ## Test
 
-`test_readers_of_one_wallet_leave_connections_for_others` in `tests/simulation/test_wallet_limits.py`.
+`test_readers_of_one_wallet_leave_connections_for_others` in `tests/simulation/admission/test_wallet_limits.py`.
 
 ## Cost
 

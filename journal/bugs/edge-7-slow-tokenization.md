@@ -24,7 +24,7 @@ Joining the pieces' tokens would differ from the whole prompt's for some tokeniz
 
 ## Test
 
-`tests/simulation/test_harmful_prompts.py`, and `test_prompt_beyond_the_context_is_not_tokenized_whole` in
+`tests/simulation/scheduling/test_harmful_prompts.py`, and `test_prompt_beyond_the_context_is_not_tokenized_whole` in
 `tests/unit/worker/test_llama.py`.
 
 ## Cost

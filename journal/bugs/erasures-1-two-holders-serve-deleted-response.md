@@ -29,7 +29,7 @@ rules that ask the ledger whenever one holder is silent:
 Delaying the confirmation costs availability only after two failures.
 
 ## Test
-`tests/simulation/test_deletions_in_the_ledger.py`:
+`tests/simulation/journal/test_deletions_in_the_ledger.py`:
 `test_deletion_with_a_router_that_joined_during_a_partition_is_confirmed_only_once_it_holds` and
 `test_two_connected_holders_serve_no_stream_that_the_third_deleted_with_a_new_holder`.
 

@@ -15,7 +15,7 @@ The leader does not wait if both followers were alive and draining during its ow
 In four runs of the tester's scenario, the exits took at most 3.2 s, and the stalls at most 4.7 s.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_simultaneous_stop_of_all_routers_awaits_no_restart`.
+`tests/simulation/router/test_graceful_exits.py`: `test_simultaneous_stop_of_all_routers_awaits_no_restart`.
 
 ## Cost
 If all three members drain at once and only two return, their open streams wait for the third, as before that fix.

@@ -27,7 +27,7 @@ A restart during the outage still leaves the copies stale until the ledger retur
 have confirmed a deletion with the silent one, and then returned from a backup.
 
 ## Test
-`tests/simulation/test_deletions_in_the_ledger.py`: `test_reads_need_no_ledger_after_a_restart_beside_a_replaced_holder`, and
+`tests/simulation/journal/test_deletions_in_the_ledger.py`: `test_reads_need_no_ledger_after_a_restart_beside_a_replaced_holder`, and
 the three tests after it for the safety of the list.
 
 ## Cost

@@ -21,7 +21,7 @@ If all three members drain at once while two other routers run, the leader waits
 move the segment. Without one, it exits with 1 after `drain_timeout_seconds`, and all three must return (known-7).
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_two_draining_members_transfer_the_leadership_to_the_third`.
+`tests/simulation/router/test_graceful_exits.py`: `test_two_draining_members_transfer_the_leadership_to_the_third`.
 
 ## Cost
 None.

@@ -22,7 +22,7 @@ that the drain awaits ([the rule](../graceful-exits.md)). Votes and commits are 
 With only one remaining router there is no replacement, so streams still wait for a return (known-7).
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_stream_continues_after_concurrent_exits_of_its_members` and
+`tests/simulation/router/test_graceful_exits.py`: `test_stream_continues_after_concurrent_exits_of_its_members` and
 `test_draining_follower_waits_until_a_new_router_fills_the_vacancy`.
 
 ## Cost

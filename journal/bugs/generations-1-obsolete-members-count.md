@@ -28,4 +28,4 @@ get the proposal. Refusing votes: the only holder of the proposal may need one.
 ledger, until 1.5 s after its start. Two restored members without the ledger remain [consensus-1](consensus-1-former-members.md).
 
 **Since 0.5.0,** former members elect no leader without [the ledger's confirmation](../ledger-confirmation.md), so this rule and its first two tests are gone.
-`test_restored_former_members_count_no_report` in `tests/simulation/test_ledger_confirmation.py` replaces them.
+`test_restored_former_members_count_no_report` in `tests/simulation/billing/test_ledger_confirmation.py` replaces them.

@@ -21,7 +21,7 @@ request counts against its wallet only with the reports of two workers.
 ## Test
 
 `test_job_that_arrives_after_a_crash_is_not_reported` and the two tests after it in `tests/unit/worker/test_llama.py`, and
-`test_cancelled_request_counts_against_its_wallet_only_after_two_reports` in `tests/simulation/test_harmful_prompts.py`.
+`test_cancelled_request_counts_against_its_wallet_only_after_two_reports` in `tests/simulation/scheduling/test_harmful_prompts.py`.
 
 ## Cost
 

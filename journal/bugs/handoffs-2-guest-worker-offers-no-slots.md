@@ -13,6 +13,6 @@ that serves its model and fingerprint. Repeated moves back off from 2 to 32 s, b
 target, or the target its leaders.
 
 **Test.** `test_busy_worker_offers_its_slots_again_when_a_router_with_its_model_returns` in
-`tests/simulation/test_correct_workers.py`.
+`tests/simulation/scheduling/test_correct_workers.py`.
 
 **Cost.** One more reconnection for each such worker.

@@ -19,7 +19,7 @@ verdict is now also reached for an answer that ends before the next periodic che
 that become defective empty every answer, without ever being contradicted.
 
 **Test.** `test_workers_that_agree_on_an_empty_answer_are_not_quarantined` has its original form again, and
-`test_prompts_that_rarely_give_text_quarantine_no_worker` is new, both in `tests/simulation/test_worker_verdicts.py`.
+`test_prompts_that_rarely_give_text_quarantine_no_worker` is new, both in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 **Cost.** In a new fleet, defective workers that agree are quarantined one stream later. If a prompt gives text at
 random and the first or second proven worker writes it, the workers before it are still suspected.

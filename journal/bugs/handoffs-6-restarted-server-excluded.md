@@ -17,7 +17,7 @@ count.
 a bound (edge-1).
 
 **Test.** `test_stream_without_a_reader_returns_once_to_a_worker_whose_back_end_crashed` in
-`tests/simulation/test_correct_workers.py`, and `test_stream_whose_slot_was_lent_gets_an_end_after_four_reports_of_harm`
-in `tests/simulation/test_harmful_prompts.py`.
+`tests/simulation/scheduling/test_correct_workers.py`, and `test_stream_whose_slot_was_lent_gets_an_end_after_four_reports_of_harm`
+in `tests/simulation/scheduling/test_harmful_prompts.py`.
 
 **Cost.** A request whose reader leaves before each crash can crash three of its four workers twice.

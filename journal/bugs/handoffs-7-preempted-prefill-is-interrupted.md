@@ -18,7 +18,7 @@ and charged.
 
 **Test.** Expected to fail: `test_handoffs_7_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token` in
 `tests/known_issues/test_handoff_issues.py`, which is the original test. The shortened one stays in
-`tests/simulation/test_warm_standbys.py`, under a name that states its condition.
+`tests/simulation/scheduling/test_warm_standbys.py`, under a name that states its condition.
 
 **Cost.** None.
 

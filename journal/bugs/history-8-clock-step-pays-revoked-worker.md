@@ -20,7 +20,7 @@ date to count a downtime, and would then carry its error to streams that end lat
 
 **Test.** `test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back`,
 `test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date`,
-`test_step_of_the_date_does_not_reorder_a_revocation_and_an_end` and `tests/simulation/test_ledger_date_steps.py`.
+`test_step_of_the_date_does_not_reorder_a_revocation_and_an_end` and `tests/simulation/billing/test_ledger_date_steps.py`.
 
 **Cost.** 30 more bytes in END, 29 for each clock in a settlement, 20 in each ledger response, and two columns in schema 5.
 

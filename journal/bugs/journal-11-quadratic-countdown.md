@@ -14,7 +14,7 @@ A new marker is set relative to the last countdown. Also, closed segments are no
 could take a copy.
 
 ## Test
-`tests/simulation/test_journal_scale.py`: `test_adopting_closed_segments_does_not_count_down_the_earlier_ones`.
+`tests/simulation/journal/test_scale.py`: `test_adopting_closed_segments_does_not_count_down_the_earlier_ones`.
 
 ## Cost
 A copy can be kept up to 1 s longer.

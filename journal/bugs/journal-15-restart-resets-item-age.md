@@ -19,7 +19,7 @@ has other offsets, so newer items would expire early.
 A restart still loses up to a twentieth of `retention_seconds`.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_restarts_neither_reset_nor_shorten_the_retention_in_an_open_segment`.
+`tests/simulation/journal/test_erasures.py`: `test_restarts_neither_reset_nor_shorten_the_retention_in_an_open_segment`.
 
 ## Cost
 One catalog write in each twentieth of `retention_seconds`. Its time was not measured.

@@ -17,7 +17,7 @@ We had recorded this case as fixed by exact ranges. The test of that time kept a
 carried the tombstones.
 
 ## Test
-`tests/simulation/test_journal_tombstones.py`: `test_processes_that_never_held_a_segment_end_a_stale_copy`.
+`tests/simulation/journal/test_tombstones.py`: `test_processes_that_never_held_a_segment_end_a_stale_copy`.
 
 ## Cost
 That of journal-3.

@@ -22,7 +22,7 @@ Proposing the removal as the first entry would have left a window of one round t
 together, the 30 s begin again, as after any start of a whole cluster.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_new_segment_does_not_count_on_a_router_that_has_long_been_down`.
+`tests/simulation/router/test_graceful_exits.py`: `test_new_segment_does_not_count_on_a_router_that_has_long_been_down`.
 
 ## Cost
 Not measured.

@@ -16,7 +16,7 @@ Each process repeats its tombstones to its neighbors until their present boots a
 ([inventory](../tombstones.md#the-inventory)). A tombstone on fewer than three routers counts as a degraded segment.
 
 ## Test
-`tests/simulation/test_journal_tombstones.py`: `test_tombstones_survive_new_disks_in_an_idle_cluster`.
+`tests/simulation/journal/test_tombstones.py`: `test_tombstones_survive_new_disks_in_an_idle_cluster`.
 
 ## Cost
 At most one more catalog write per second while segments open or expire. CPU time was not measured.

@@ -13,7 +13,7 @@ It rebuilt the item from log entries, and got the erasures only with the next pe
 A new copy is served only after an established one has sent its erasures ([design](../erasure-recovery.md)).
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_replacement_member_never_serves_a_deleted_item`.
+`tests/simulation/journal/test_erasures.py`: `test_replacement_member_never_serves_a_deleted_item`.
 
 ## Cost
 One round trip before a new copy serves. Its time was not measured.

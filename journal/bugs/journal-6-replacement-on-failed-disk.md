@@ -13,7 +13,7 @@ Disk health is per process, and an idle one has not noticed the failure.
 No process is added while another one of its router reports an unhealthy disk.
 
 ## Test
-`tests/simulation/test_member_selection.py`: `test_member_with_a_failed_disk_is_replaced_by_another_router`.
+`tests/simulation/journal/test_member_selection.py`: `test_member_with_a_failed_disk_is_replaced_by_another_router`.
 
 ## Cost
 Not measured.

@@ -14,7 +14,7 @@ Both need only members that can write, and prefer healthy ones. A draining leade
 has no other.
 
 ## Test
-`tests/simulation/test_member_selection.py`: `test_failed_leader_and_nearly_full_follower_are_both_replaced`.
+`tests/simulation/journal/test_member_selection.py`: `test_failed_leader_and_nearly_full_follower_are_both_replaced`.
 
 ## Cost
 One more field in a follower's reply.

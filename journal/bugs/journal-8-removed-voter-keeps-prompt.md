@@ -13,7 +13,7 @@ A removed voter kept its replica as the first choice for the vacancy, and applie
 It keeps the replica only while its disk is healthy. Otherwise it is no candidate, and drops its copy.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_removed_voter_with_little_free_space_drops_its_log`.
+`tests/simulation/journal/test_erasures.py`: `test_removed_voter_with_little_free_space_drops_its_log`.
 
 ## Cost
 It fetches the whole segment when it is added again. Not measured.

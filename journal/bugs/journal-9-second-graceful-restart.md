@@ -15,7 +15,7 @@ A drain is complete only when its exit is safe ([the rule](../graceful-exits.md)
 recovered and resigned.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_boot_that_is_stopped_at_once_recovers_before_it_exits`.
+`tests/simulation/router/test_graceful_exits.py`: `test_boot_that_is_stopped_at_once_recovers_before_it_exits`.
 
 ## Cost
 A drain with open segments takes at least 1.5 s, and 10 s if a segment is stranded already.

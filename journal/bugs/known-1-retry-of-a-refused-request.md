@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_retry_gets_its_own_answer_if_its_first_attempt_reached_no_router` in `tests/simulation/test_retry_refunds.py`. The rest of
+`test_retry_gets_its_own_answer_if_its_first_attempt_reached_no_router` in `tests/simulation/billing/test_retry_refunds.py`. The rest of
 this file describes 0.4.0, in which a retry joined a stream.
 
 ## Found by
@@ -49,7 +49,7 @@ the released promise that a retry gets the answer that it paid for. No response 
 
 ## Test
 
-`tests/simulation/test_sdk_calls.py`: `test_retry_of_a_refused_request_gets_its_own_answer_at_any_router`.
+`tests/simulation/billing/test_sdk_calls.py`: `test_retry_of_a_refused_request_gets_its_own_answer_at_any_router`.
 
 ## Cost
 

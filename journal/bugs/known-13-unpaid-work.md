@@ -30,7 +30,7 @@ paying one all slots but 3%, and that no running stream is stopped.
 
 ## Test
 
-`test_wallet_that_leaves_its_whole_answers_gets_one_slot_for_them` in `tests/simulation/test_wallet_limits.py`.
+`test_wallet_that_leaves_its_whole_answers_gets_one_slot_for_them` in `tests/simulation/admission/test_wallet_limits.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ stall.
 ## Test
 
 `test_reader_that_returned_and_got_no_token_has_a_whole_resume_window_under_a_new_leader` in
-`tests/simulation/test_takeovers.py`.
+`tests/simulation/streams/test_takeovers.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Closing after 4 s of silence would disconnect slow readers. `TCP_RTO_MAX_MS` nee
 
 ## Test
 
-`test_billing_pauses_while_a_client_with_a_full_window_is_silent` in `tests/simulation/test_reader_verification.py`.
+`test_billing_pauses_while_a_client_with_a_full_window_is_silent` in `tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

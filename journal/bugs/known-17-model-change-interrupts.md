@@ -23,7 +23,7 @@ Letting the drain wait would still interrupt answers that outlast its timeout, a
 
 ## Test
 
-`test_answer_continues_on_routers_that_do_not_serve_its_model` in `tests/simulation/test_correct_workers.py`. The first
+`test_answer_continues_on_routers_that_do_not_serve_its_model` in `tests/simulation/scheduling/test_correct_workers.py`. The first
 test of `test_vocabularies.py` has its earlier form again.
 
 ## Cost

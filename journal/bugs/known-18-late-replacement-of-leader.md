@@ -13,7 +13,7 @@ The 5 s began only when the new leader had taken over, 3 s after the detection.
 A follower counts them from the moment at which the gossip reports the disk.
 
 ## Test
-`tests/simulation/test_member_selection.py`: `test_leader_with_a_full_disk_is_replaced_five_seconds_after_the_detection`.
+`tests/simulation/journal/test_member_selection.py`: `test_leader_with_a_full_disk_is_replaced_five_seconds_after_the_detection`.
 
 ## Cost
 Not measured.

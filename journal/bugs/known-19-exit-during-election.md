@@ -14,7 +14,7 @@ resign to.
 A drain is complete only when its exit is safe ([the rule](../graceful-exits.md)). It is evaluated from the present state.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_leader_does_not_exit_during_the_election_of_its_successor`.
+`tests/simulation/router/test_graceful_exits.py`: `test_leader_does_not_exit_during_the_election_of_its_successor`.
 
 ## Cost
 An exit waits for one more heartbeat, up to 0.1 s.

@@ -37,7 +37,7 @@ The first version recorded every end that had tokens. An existing test showed th
 
 ## Test
 
-`tests/simulation/test_sdk_calls.py`: `test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stopped`, and the
+`tests/simulation/billing/test_sdk_calls.py`: `test_retry_of_a_lost_answer_pays_once_although_an_identical_request_was_stopped`, and the
 three tests after it.
 
 ## Cost

@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_background_attempt_that_a_proxy_delivers_after_its_retry_is_refunded` in `tests/simulation/test_retry_refunds.py`. The rest
+`test_background_attempt_that_a_proxy_delivers_after_its_retry_is_refunded` in `tests/simulation/billing/test_retry_refunds.py`. The rest
 of this file describes 0.4.0, in which a retry joined a stream.
 
 Found as known-3 by the independent tester of the known and suspected bugs (a model).
@@ -33,7 +33,7 @@ the Python SDK follows no redirect and raises, so every such call would fail.
 
 ## Test
 
-`test_background_attempt_that_arrives_after_its_retry_starts_no_stream` in `tests/simulation/test_sdk_calls.py`.
+`test_background_attempt_that_arrives_after_its_retry_starts_no_stream` in `tests/simulation/billing/test_sdk_calls.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ The first version sent the end without a response head if a stream ended during 
 ## Test
 
 `test_reservation_is_released_if_a_close_precedes_the_receipt_and_its_reset_follows` in
-`tests/simulation/test_reader_verification.py`. The cases without `Nobleflow-Attempt` that commit dc8cd4c removed from
+`tests/simulation/billing/test_reader_verification.py`. The cases without `Nobleflow-Attempt` that commit dc8cd4c removed from
 `test_undelivered_answers.py` and `test_caller_outcomes.py` are restored.
 
 ## Cost

@@ -18,7 +18,7 @@ cannot follow refuses.
 
 ## Test
 
-`test_replacement_whose_tokens_overtake_its_hello_keeps_the_stream` in `tests/simulation/test_correct_workers.py`.
+`test_replacement_whose_tokens_overtake_its_hello_keeps_the_stream` in `tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

@@ -29,7 +29,7 @@ vote, restart, and show its record again, while the other returns from a backup.
 that advance today.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_leader_waits_for_a_slow_restart_of_its_only_follower` and
+`tests/simulation/router/test_graceful_exits.py`: `test_leader_waits_for_a_slow_restart_of_its_only_follower` and
 `test_leader_waits_for_its_follower_although_the_third_router_stopped_gracefully`.
 
 ## Cost

@@ -21,7 +21,7 @@ A rival for every prefill after 8 s nearly tripled the journal's writes when it 
 
 ## Test
 
-`test_prefill_that_is_predicted_to_take_minutes_gets_a_rival` in `tests/simulation/test_correct_workers.py`.
+`test_prefill_that_is_predicted_to_take_minutes_gets_a_rival` in `tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

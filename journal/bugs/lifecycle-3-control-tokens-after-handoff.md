@@ -22,7 +22,7 @@ Never carrying the excess over would let each of many workers that write only su
 
 ## Test
 
-`test_successor_has_its_own_and_the_unused_allowance_of_control_tokens` in `tests/simulation/test_worker_verdicts.py`.
+`test_successor_has_its_own_and_the_unused_allowance_of_control_tokens` in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

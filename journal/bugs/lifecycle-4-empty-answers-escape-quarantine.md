@@ -23,7 +23,7 @@ is proven only at the process where it wrote.
 ## Test
 
 `test_workers_whose_answers_are_always_empty_empty_none_and_are_quarantined` in
-`tests/simulation/test_worker_verdicts.py`.
+`tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That of [load-1](load-1-next-request-with-key.md): no OpenAI request gets a part
 
 ## Test
 
-`test_hedge_of_a_request_that_waits_for_credits_reserves_no_part_of_them` in `tests/simulation/test_cancellations.py`.
+`test_hedge_of_a_request_that_waits_for_credits_reserves_no_part_of_them` in `tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

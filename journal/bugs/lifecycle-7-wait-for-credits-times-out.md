@@ -16,7 +16,7 @@ A request that has waited for credits stops waiting for a slot 0.4 s before its 
 
 ## Test
 
-`test_request_that_waits_for_credits_and_then_for_a_slot_gets_429` in `tests/simulation/test_cancellations.py`.
+`test_request_that_waits_for_credits_and_then_for_a_slot_gets_429` in `tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ reports. A JavaScript retry that needs over 2 s after its first attempt has time
 **The second fix.** The tokens that the proxy had read were still charged, because waiving them on the client's word would make
 any answer free. The wallet's refund budget now bounds that, so [a report by key refunds the charge](../callers-without-a-receipt.md).
 
-**Its tests.** `tests/simulation/test_callers_without_receipt.py`, and on real processes behind a proxy that discards the response,
+**Its tests.** `tests/simulation/billing/test_callers_without_receipt.py`, and on real processes behind a proxy that discards the response,
 `test_call_whose_whole_answer_is_lost_in_a_proxy_pays_nothing` and the three tests around it in `test_transport_billing.py`.
 
 **What remains.** A client that sends no report pays for what the proxy read.

@@ -18,7 +18,7 @@ before that is cancelled.
 
 ## Test
 
-`test_any_openai_request_waits_for_the_credits_of_a_closed_one` in `tests/simulation/test_cancellations.py`.
+`test_any_openai_request_waits_for_the_credits_of_a_closed_one` in `tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

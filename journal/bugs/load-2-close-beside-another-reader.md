@@ -22,7 +22,7 @@ ends. The transport [reports its caller's close](clients-5-transport-cancels-oth
 
 ## Test
 
-`test_close_cancels_unless_another_reader_outlasts_the_delay` in `tests/simulation/test_cancellations.py`.
+`test_close_cancels_unless_another_reader_outlasts_the_delay` in `tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A query says that it comes from a resume token, and is then answered like its ow
 
 ## Test
 
-`test_resume_token_does_not_find_a_deleted_stream` in `tests/simulation/test_stored_streams.py`.
+`test_resume_token_does_not_find_a_deleted_stream` in `tests/simulation/journal/test_stored_streams.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Lengthening the leader's wait by the other router's factor would stall readers f
 ## Test
 
 `test_cut_off_router_moves_its_worker_in_time_although_earlier_delays_raised_its_timeouts` in
-`tests/simulation/test_correct_workers.py`.
+`tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A copy is stale whenever holders on two routers are silent, former members inclu
 are ([the rule](../erasure-recovery.md)).
 
 ## Test
-`tests/simulation/test_deletions_in_the_ledger.py`:
+`tests/simulation/journal/test_deletions_in_the_ledger.py`:
 `test_holders_that_are_cut_off_while_another_is_down_serve_no_deleted_stream`.
 
 ## Cost

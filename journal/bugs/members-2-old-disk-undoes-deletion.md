@@ -14,7 +14,7 @@ The ledger records every deletion before it is confirmed ([the rule](../erasure-
 An error of the ledger used to count as a result. The operation is now repeated (`test_refused_deletion_operation_is_repeated`).
 
 ## Test
-`tests/simulation/test_deletions_in_the_ledger.py`: `test_old_disk_does_not_undo_a_deletion_that_every_holder_stored`
+`tests/simulation/journal/test_deletions_in_the_ledger.py`: `test_old_disk_does_not_undo_a_deletion_that_every_holder_stored`
 and `test_deletion_is_not_confirmed_without_the_ledger`. Two earlier tests expected a confirmation during an outage of the
 ledger, and now expect it only while the ledger runs.
 

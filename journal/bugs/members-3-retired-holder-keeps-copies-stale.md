@@ -19,7 +19,7 @@ Ignoring retired holders altogether was not built: a deletion would be lost once
 A holder that was down from the `drain` until that restart never learns of the retirement, so the others answer for it.
 
 ## Test
-`tests/simulation/test_deletions_in_the_ledger.py`: `test_retired_holder_does_not_make_reads_depend_on_the_ledger`.
+`tests/simulation/journal/test_deletions_in_the_ledger.py`: `test_retired_holder_does_not_make_reads_depend_on_the_ledger`.
 
 ## Cost
 One more field in the catalog. During an outage of the ledger, a deletion is missed if each holder that stored it was

@@ -18,7 +18,7 @@ The drain waits unless both other members keep running, or both have announced a
 An overlap of more than 10 s still looks like a shutdown of the cluster. That is known-7.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: the `stopped` cases of `test_follower_waits_until_the_leader_has_its_resignation`.
+`tests/simulation/router/test_graceful_exits.py`: the `stopped` cases of `test_follower_waits_until_the_leader_has_its_resignation`.
 
 ## Cost
 Beside a stopped or draining router, a drain without a leader lasts until `drain_timeout_seconds`, and exits with 1.

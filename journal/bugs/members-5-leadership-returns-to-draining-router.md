@@ -17,7 +17,7 @@ With three routers, B still exits with 1 at `drain_timeout_seconds`, because the
 That code is correct: with 0, the operator would take the stop for harmless, while A and C can commit nothing.
 
 ## Test
-`tests/simulation/test_member_selection.py`: `test_cut_link_does_not_return_the_leadership_to_a_draining_router`.
+`tests/simulation/journal/test_member_selection.py`: `test_cut_link_does_not_return_the_leadership_to_a_draining_router`.
 
 ## Cost
 During that drain, the member that cannot reach the leader answers 503.

@@ -16,7 +16,7 @@ A member also records it when it applies its first entry.
 A member that crashes before that write still cannot tell. That needs two lost disks, which is outside the assumptions.
 
 ## Test
-`tests/simulation/test_journal_identities.py`: `test_only_copy_of_a_commit_waits_for_the_operator[1]`.
+`tests/simulation/journal/test_identities.py`: `test_only_copy_of_a_commit_waits_for_the_operator[1]`.
 
 ## Cost
 At most one more write for each segment and member. Time not measured.

@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_retry_beside_its_proxied_attempt_pays_once_after_an_identical_call_was_refused` in `tests/simulation/test_retry_refunds.py`.
+`test_retry_beside_its_proxied_attempt_pays_once_after_an_identical_call_was_refused` in `tests/simulation/billing/test_retry_refunds.py`.
 The rest of this file describes 0.4.0, in which a retry joined a stream.
 
 **Found by** an independent tester of the fixes to partitions and retries (a model).

@@ -18,7 +18,7 @@ Correcting single bits through the checksum would not cover a bad sector. Files 
 neither has a directory in which the first record of every log file is damaged.
 
 ## Test
-`tests/simulation/test_journal_scrubbing.py`: `test_corrupt_record_header_does_not_hide_later_writes`.
+`tests/simulation/journal/test_scrubbing.py`: `test_corrupt_record_header_does_not_hide_later_writes`.
 
 ## Cost
 Up to 63 bytes for each write of the log, and a start reads each log file to its end. Time not measured.

@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_retry_gets_its_own_answer_if_an_identical_call_has_just_ended` in `tests/simulation/test_retry_refunds.py`. The rest of this
+`test_retry_gets_its_own_answer_if_an_identical_call_has_just_ended` in `tests/simulation/billing/test_retry_refunds.py`. The rest of this
 file describes 0.4.0, in which a retry joined a stream.
 
 Listed as open-11 by a review of the project's journal (a model).
@@ -23,7 +23,7 @@ its cost.
 
 ## Test
 
-`test_concurrent_identical_calls_get_separate_answers_if_one_is_retried` in `tests/simulation/test_sdk_calls.py`.
+`test_concurrent_identical_calls_get_separate_answers_if_one_is_retried` in `tests/simulation/billing/test_sdk_calls.py`.
 
 ## What remains
 

@@ -26,7 +26,7 @@ a reset, is still taken for a close; that stream is free, and cannot be resumed.
 
 ## Test
 
-`test_reservation_is_released_if_a_close_crosses_the_receipt` in `tests/simulation/test_reader_verification.py`.
+`test_reservation_is_released_if_a_close_crosses_the_receipt` in `tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

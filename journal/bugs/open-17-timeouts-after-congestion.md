@@ -25,7 +25,7 @@ vanishes. The cluster is [still close to that](overload-1-congestion-taken-for-p
 
 ## Test
 
-`tests/simulation/test_late_answers.py`.
+`tests/simulation/scheduling/test_late_answers.py`.
 
 ## Cost
 

@@ -32,9 +32,9 @@ arrives", which cannot be restored.
 ## Test
 
 `test_whole_answer_is_free_if_its_caller_vanishes_shortly_before_the_end` in
-`tests/simulation/test_reader_verification.py`, and
+`tests/simulation/billing/test_reader_verification.py`, and
 `test_background_caller_pays_nothing_if_its_network_fails_before_the_acceptance` in
-`tests/simulation/test_proof_of_presence.py`.
+`tests/simulation/billing/test_proof_of_presence.py`.
 
 ## Cost
 

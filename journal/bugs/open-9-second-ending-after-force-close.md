@@ -43,7 +43,7 @@ operator's confirmation. It revokes the segment in the ledger before it ends a s
 If the operator confirms wrongly, and the members have neither the ledger nor another router for 1.5 s, a stream can still get two endings.
 
 ## Test
-`tests/unit/router/test_force_close.py`. `tests/simulation/test_ledger_fences.py`:
+`tests/unit/router/test_force_close.py`. `tests/simulation/journal/test_ledger_fences.py`:
 `test_members_that_were_powered_off_give_a_force_closed_segment_no_second_ending` and `test_force_closed_segment_gets_no_second_ending`.
 With real processes, `tests/integration/test_ledger_fences.py`: `test_members_that_were_powered_off_give_a_force_closed_stream_no_second_ending`
 and `test_paused_members_give_a_force_closed_stream_no_second_ending`.

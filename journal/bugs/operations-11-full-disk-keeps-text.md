@@ -24,7 +24,7 @@ The first fix covered only the archive. The same case then showed the prompt in 
 A log file stays while another open segment needs it. A copy-on-write file system may refuse the overwrite.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_deleted_item_is_overwritten_on_a_disk_that_takes_no_new_file` and
+`tests/simulation/journal/test_erasures.py`: `test_deleted_item_is_overwritten_on_a_disk_that_takes_no_new_file` and
 `test_deleted_prompt_leaves_the_log_of_a_full_disk`.
 
 ## Cost

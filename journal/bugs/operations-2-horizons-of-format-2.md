@@ -49,8 +49,8 @@ both without a timeout and whatever the format of their files. An obsolete or ex
 reservation for `retention_seconds`. Until then, the answers that it had archived can be read again.
 
 ## Test
-`tests/simulation/test_journal_tombstones.py`: `test_horizons_of_format_2_end_a_stale_copy` and
-`test_horizons_of_format_2_do_not_end_a_live_segment`. `tests/simulation/test_ledger_fences.py`:
+`tests/simulation/journal/test_tombstones.py`: `test_horizons_of_format_2_end_a_stale_copy` and
+`test_horizons_of_format_2_do_not_end_a_live_segment`. `tests/simulation/journal/test_ledger_fences.py`:
 `test_expired_stream_does_not_run_again_after_its_tombstones_were_lost`, `test_expired_stream_does_not_run_again_if_the_ledger_fails_after_the_confirmation`
 and `test_obsolete_copies_stay_until_the_last_reservation_of_their_segment_is_closed`. With real processes,
 `tests/integration/test_ledger_fences.py`: `test_backups_of_all_members_do_not_continue_a_settled_stream`.

@@ -14,7 +14,7 @@ A drain was inferred from `accepts_segments`, which an extra process never adver
 The gossip has a flag for a drain, and every rule uses it.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_extra_process_does_not_keep_a_lost_router_as_a_voter`.
+`tests/simulation/router/test_graceful_exits.py`: `test_extra_process_does_not_keep_a_lost_router_as_a_voter`.
 
 ## Cost
 Four bytes for each process in a gossip message.

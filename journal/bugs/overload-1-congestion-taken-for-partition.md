@@ -20,7 +20,7 @@ While the factor of its timeouts is above 2, a router sends a reader away only w
 
 ## Test
 
-`test_cluster_recovers_from_congestion` in `tests/simulation/test_overload_recovery.py`.
+`test_cluster_recovers_from_congestion` in `tests/simulation/router/test_overload_recovery.py`.
 
 ## Cost
 

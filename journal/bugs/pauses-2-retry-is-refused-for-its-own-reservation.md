@@ -4,7 +4,7 @@ Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). If only open
 reservations block the retry, it gets 429 with `Retry-After: 8` instead of 402, and the SDK's next retry succeeds. The test is
-`test_retry_that_its_half_open_attempt_blocks_succeeds_after_the_retry_after_time` in `tests/simulation/test_retry_refunds.py`.
+`test_retry_that_its_half_open_attempt_blocks_succeeds_after_the_retry_after_time` in `tests/simulation/billing/test_retry_refunds.py`.
 The rest of this file describes 0.4.0, in which a retry joined a stream.
 
 **Found by** an independent tester of the fixes to retries, pauses and workers (a model).

@@ -16,6 +16,6 @@ a late worker counts as silent after 0.1 s, and is then no candidate. Waiting wi
 stall the stream for good.
 
 **Test.** `test_understated_prompt_does_not_win_because_the_confirming_worker_answers_late` in
-`tests/simulation/test_invalid_output.py`.
+`tests/simulation/scheduling/test_invalid_output.py`.
 
 **Cost.** After an overstated prompt, the handoff waits up to 4 s if only one other worker is free and answers.

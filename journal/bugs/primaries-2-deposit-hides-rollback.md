@@ -5,7 +5,7 @@
 **How it showed.** A restore lost a deposit of 500, and a deposit of 600 preceded the routers' start. No router reported
 the rollback, in 2 of 2 runs. If the deposit followed their start, all three did.
 
-**Cause.** The fix of node-3 is incomplete. `send_response` in `ledger/service.py` sums deposits, operator revenue,
+**Cause.** The fix of node-3 is incomplete. `send_response` in `ledger/service/server.py` sums deposits, operator revenue,
 revocations and running seconds, and `LedgerClient.check_progress` detects only a lower sum.
 
 **Fix.** Commit markers replace the sum, which also omitted refunds, payouts, limits and reservations. Each database

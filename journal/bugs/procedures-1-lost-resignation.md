@@ -14,7 +14,7 @@ A drain is complete only when its exit is safe ([the rule](../graceful-exits.md)
 it has stepped down meanwhile, the member withdraws its resignation, elects it again, and resigns again.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_follower_waits_until_the_leader_has_its_resignation`.
+`tests/simulation/router/test_graceful_exits.py`: `test_follower_waits_until_the_leader_has_its_resignation`.
 `test_journal_progress.py`: `test_member_whose_resignation_was_lost_elects_its_leader_again` and
 `test_resignation_survives_a_pre_vote_of_its_holder`.
 

@@ -24,7 +24,7 @@ the 2 s.
 
 ## Test
 
-`test_half_open_connection_of_the_closed_call_is_no_other_reader` in `tests/simulation/test_cancellations.py`.
+`test_half_open_connection_of_the_closed_call_is_no_other_reader` in `tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A reader is counted when it is checked.
 
 ## Test
 
-`test_requests_that_arrive_together_keep_to_their_wallets_share` in `tests/simulation/test_wallet_limits.py`.
+`test_requests_that_arrive_together_keep_to_their_wallets_share` in `tests/simulation/admission/test_wallet_limits.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The last probe, after 26 s, is gone, which leaves a byte for the verification.
 ## Test
 
 `test_whole_answer_is_free_if_its_half_closed_caller_leaves_after_the_last_probe` in
-`tests/simulation/test_reader_verification.py`.
+`tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

@@ -29,7 +29,7 @@ before its delayed ACK. So the stream only pauses, and stays reserved for the re
 ## Test
 
 `test_caller_that_acknowledges_no_byte_is_not_charged` and `test_stream_of_a_silent_client_lends_its_slot` in
-`tests/simulation/test_reader_verification.py`.
+`tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ is never verified, so no token is journaled for it.
 ## Test
 
 `test_reservation_is_released_if_the_caller_leaves_while_a_long_prompt_is_counted` in
-`tests/simulation/test_reader_verification.py`.
+`tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

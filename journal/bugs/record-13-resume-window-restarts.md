@@ -22,7 +22,7 @@ The dates in the records would be exact, but a wrong date must not expire a stre
 
 ## Test
 
-`test_change_of_leader_does_not_restart_the_resume_window` in `tests/simulation/test_takeovers.py`.
+`test_change_of_leader_does_not_restart_the_resume_window` in `tests/simulation/streams/test_takeovers.py`.
 
 `test_change_of_members_outlives_the_leader_that_proposed_it` needs a segment without writes for 7 s, and failed with the
 shorter interval. The interval is a sixtieth of a window above 5 minutes, and that test now sets such a window.

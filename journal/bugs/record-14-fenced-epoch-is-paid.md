@@ -17,7 +17,7 @@ simulator's checker had the same mistake, and now expects `paid` for each epoch 
 
 ## Test
 
-`test_earlier_epoch_of_a_worker_that_is_chosen_again_is_not_fenced` in `tests/simulation/test_worker_verdicts.py`.
+`test_earlier_epoch_of_a_worker_that_is_chosen_again_is_not_fenced` in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

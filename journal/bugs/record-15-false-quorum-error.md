@@ -25,7 +25,7 @@ repaired.
 ## Test
 
 `test_repeat_is_not_told_of_a_lost_quorum_if_the_first_attempt_is_withdrawn` in
-`tests/simulation/test_cancellations.py`.
+`tests/simulation/billing/test_cancellations.py`.
 
 ## Cost
 

@@ -23,7 +23,7 @@ An `Unsubscribe` after a search would arrive behind the search, when the backlog
 
 ## Test
 
-`test_delayed_request_of_a_departed_reader_journals_no_token` in `tests/simulation/test_reader_verification.py`.
+`test_delayed_request_of_a_departed_reader_journals_no_token` in `tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ later, because a TCP proxy still acknowledges data after its client's close.
 
 ## Test
 
-`test_resume_request_of_a_client_that_has_closed_journals_no_token` in `tests/simulation/test_reader_verification.py`.
+`test_resume_request_of_a_client_that_has_closed_journals_no_token` in `tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A request that may be a repeat keeps its slot for 1 s when its reader first leav
 
 ## Test
 
-`test_accepted_retry_keeps_its_slot_while_it_changes_readers` in `tests/simulation/test_promised_capacity.py`.
+`test_accepted_retry_keeps_its_slot_while_it_changes_readers` in `tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

@@ -23,7 +23,7 @@ fleet, so that worker is still replaced.
 ## Test
 
 `test_workers_keep_their_pay_when_their_router_receives_nothing_from_any_worker` in
-`tests/simulation/test_correct_workers.py`.
+`tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ relies on gossip within the 1.5 s that every drain lasts.
 A permit from the leader for each resignation was rejected on paper: two followers could each hold the permit of one segment.
 
 ## Test
-`tests/simulation/test_graceful_exits.py`: `test_follower_that_finishes_a_long_answer_does_not_resign_together_with_the_other`.
+`tests/simulation/router/test_graceful_exits.py`: `test_follower_that_finishes_a_long_answer_does_not_resign_together_with_the_other`.
 Its case of 5.9 s fails without the fix.
 
 ## Cost

@@ -17,7 +17,7 @@ An intact copy that waits is `suspended`. Two intact copies verify each other.
 We had assumed that the intact holders would hear each other first.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_two_intact_holders_do_not_wait_for_a_replaced_one`.
+`tests/simulation/journal/test_erasures.py`: `test_two_intact_holders_do_not_wait_for_a_replaced_one`.
 
 ## Cost
 Not measured.

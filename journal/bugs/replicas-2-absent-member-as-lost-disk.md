@@ -17,7 +17,7 @@ An emptied disk that restarts again before it hears of the segment reports no lo
 [replicas-4](replicas-4-deletion-lost-with-old-disk.md), the ledger covers that.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_member_that_missed_a_whole_segment_is_no_lost_disk`.
+`tests/simulation/journal/test_erasures.py`: `test_member_that_missed_a_whole_segment_is_no_lost_disk`.
 
 ## Cost
 Not measured.

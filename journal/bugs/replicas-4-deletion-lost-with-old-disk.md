@@ -14,7 +14,7 @@ The ledger records each deletion that a holder has missed, and a holder that may
 and limits](../erasure-recovery.md)).
 
 ## Test
-`tests/simulation/test_deletions_in_the_ledger.py`, and `test_deletion_is_recorded_for_its_receipt_only` in
+`tests/simulation/journal/test_deletions_in_the_ledger.py`, and `test_deletion_is_recorded_for_its_receipt_only` in
 `tests/integration/ledger/test_operations.py`.
 
 ## Cost

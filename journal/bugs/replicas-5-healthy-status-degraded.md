@@ -13,7 +13,7 @@ The fix of journal-1 counted every unwritten archive as incomplete, and each clo
 It is incomplete only if its write is slow or the disk is unhealthy.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_archive_counts_as_incomplete_only_once_its_write_stalls`.
+`tests/simulation/journal/test_erasures.py`: `test_archive_counts_as_incomplete_only_once_its_write_stalls`.
 
 ## Cost
 A copy can count for up to `journal_slow_write_seconds` before it is durable.

@@ -13,7 +13,7 @@ The 503 itself did not show there.
 **Failed attempts and rejected options.** Skipping no search while any link is cut would bring back the load of a
 reconnect storm for as long as the cut lasts.
 
-**Test.** `test_concurrent_resumes_all_use_a_new_route_at_once` in `tests/simulation/test_forwarded_reads.py`.
+**Test.** `test_concurrent_resumes_all_use_a_new_route_at_once` in `tests/simulation/streams/test_forwarded_reads.py`.
 A second case, with a cut of 10 s, was dropped: by then the unread streams have lost their workers, so it measured prefills.
 
 **Cost.** One more search of each such reader for each cut.

@@ -21,7 +21,7 @@ A first attempt kept the largest count for one verdict only, and the test still 
 would also keep the double count of a moving worker. The bug was not reproduced on real processes.
 
 ## Test
-`tests/simulation/test_invalid_output.py`:
+`tests/simulation/scheduling/test_invalid_output.py`:
 `test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_one`, with three seeds that failed.
 
 ## Cost

@@ -20,7 +20,7 @@ slot as it does for an unverified reader: until it has been unbilled for 3 s. Fu
 ## Test
 
 `test_stream_keeps_its_slot_while_its_draining_leader_redirects_the_reader` in
-`tests/simulation/test_reader_changes.py`.
+`tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Every reader that a request replaces by another detaches with the `has_successor
 
 ## Test
 
-`test_stream_keeps_its_slot_after_the_prompt_check` in `tests/simulation/test_reader_changes.py`.
+`test_stream_keeps_its_slot_after_the_prompt_check` in `tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ replaced workers have left. A first digest of 56 bits did not survive gossip, wh
 
 `test_resumed_stream_waits_only_for_a_worker_that_may_serve_it` and
 `test_invalid_prompt_of_a_resumed_stream_ends_although_the_only_worker_is_busy` in
-`tests/simulation/test_reader_changes.py`.
+`tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ callers charged.
 ## Test
 
 `test_background_call_that_closes_during_the_prompt_check_is_released` and
-`test_background_retry_that_closes_between_two_readers_is_released` in `tests/simulation/test_reader_changes.py`.
+`test_background_retry_that_closes_between_two_readers_is_released` in `tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

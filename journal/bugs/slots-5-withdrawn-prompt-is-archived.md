@@ -18,7 +18,7 @@ A withdrawn stream is archived without its prompt, which no longer counts toward
 
 ## Test
 
-`test_prompt_is_archived_only_if_its_caller_has_the_receipt` in `tests/simulation/test_reader_changes.py`.
+`test_prompt_is_archived_only_if_its_caller_has_the_receipt` in `tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

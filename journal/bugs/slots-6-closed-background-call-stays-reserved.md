@@ -17,7 +17,7 @@ resume window for a repeat of the application's key.
 
 ## Test
 
-`test_background_call_that_closes_during_the_prompt_check_is_released` in `tests/simulation/test_reader_changes.py`.
+`test_background_call_that_closes_during_the_prompt_check_is_released` in `tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

@@ -20,8 +20,8 @@ so a change of leader in those 1.5 s lost it. Now only a verified reader causes 
 
 ## Test
 
-`test_delayed_request_of_a_departed_reader_does_not_revoke_a_close` in `tests/simulation/test_reader_changes.py`, and
-`test_close_survives_a_delayed_request_and_a_change_of_leader` in `tests/simulation/test_proof_of_presence.py`.
+`test_delayed_request_of_a_departed_reader_does_not_revoke_a_close` in `tests/simulation/streams/test_reader_changes.py`, and
+`test_close_survives_a_delayed_request_and_a_change_of_leader` in `tests/simulation/billing/test_proof_of_presence.py`.
 
 ## Cost
 

@@ -30,7 +30,7 @@ In 336 simulated runs, all members crashed at some step of a close, and one lost
 deleted its archive at the start. Every member then served every item.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_full_disks_keep_the_log_until_two_other_routers_have_stored_the_close`.
+`tests/simulation/journal/test_erasures.py`: `test_full_disks_keep_the_log_until_two_other_routers_have_stored_the_close`.
 `test_full_disk_keeps_the_log_of_a_segment_that_closed_without_the_third_member` covers one full disk, one lost disk and one absent router.
 
 ## Cost

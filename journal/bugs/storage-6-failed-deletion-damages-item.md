@@ -19,7 +19,7 @@ By reading, the 503 remains until the segment expires if two disks are full, bot
 Requiring two reports would prevent that, but could keep a confirmed deletion's text on a full disk while a holder is down.
 
 ## Test
-`tests/simulation/test_journal_erasures.py`: `test_deletion_that_no_disk_has_stored_leaves_the_item_intact`.
+`tests/simulation/journal/test_erasures.py`: `test_deletion_that_no_disk_has_stored_leaves_the_item_intact`.
 
 ## Cost
 The text stays on the disks while none can store the deletion. The DELETE gets 503 meanwhile.

@@ -24,7 +24,7 @@ Clearing `suspects` itself was rejected: no worker would then be suspected for a
 
 ## Test
 
-`test_earlier_empty_answers_do_not_end_an_answer_whose_worker_is_lost` in `tests/simulation/test_worker_verdicts.py`.
+`test_earlier_empty_answers_do_not_end_an_answer_whose_worker_is_lost` in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

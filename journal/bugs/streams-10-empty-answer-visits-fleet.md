@@ -21,7 +21,7 @@ it. Two empty answers at one offset also outweigh one worker's text, as two refu
 
 `test_empty_answer_reaches_a_bounded_number_of_workers` and
 `test_workers_that_agree_on_an_empty_answer_are_not_quarantined` in
-`tests/simulation/test_worker_verdicts.py`.
+`tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

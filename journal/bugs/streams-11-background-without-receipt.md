@@ -20,7 +20,7 @@ the acknowledgement is revoked.
 ## Test
 
 `test_background_caller_that_leaves_during_a_slow_acknowledgement_is_not_charged` in
-`tests/simulation/test_reader_verification.py`.
+`tests/simulation/billing/test_reader_verification.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ judged again by the same counts. The failed attempts are forgotten, which only m
 
 ## Test
 
-`test_limit_on_control_tokens_covers_the_whole_epoch` in `tests/simulation/test_worker_verdicts.py`.
+`test_limit_on_control_tokens_covers_the_whole_epoch` in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ passed on the old code; with a shorter round trip and a slower prefill it fails 
 
 ## Test
 
-`test_preempted_worker_is_no_candidate_once_another_has_continued` in `tests/simulation/test_worker_verdicts.py`.
+`test_preempted_worker_is_no_candidate_once_another_has_continued` in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

@@ -29,7 +29,7 @@ a whole resume window after a restart of all routers, so as not to quarantine a 
 ## Test
 
 `test_speed_limit_applies_after_a_takeover`, and `test_backlog_within_the_speed_limit_is_accepted_after_a_takeover` for
-the opposite error, in `tests/simulation/test_worker_verdicts.py`. For a restart of all routers,
+the opposite error, in `tests/simulation/scheduling/test_worker_verdicts.py`. For a restart of all routers,
 `test_speed_limit_applies_after_a_restart_of_all_routers` and
 `test_backlog_of_a_correct_worker_is_delivered_and_paid_after_a_long_outage`.
 

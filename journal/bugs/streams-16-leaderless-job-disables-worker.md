@@ -17,7 +17,7 @@ has replaced the job by then.
 
 ## Test
 
-`test_job_without_a_quorum_does_not_keep_its_worker_moving` in `tests/simulation/test_correct_workers.py`.
+`test_job_without_a_quorum_does_not_keep_its_worker_moving` in `tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

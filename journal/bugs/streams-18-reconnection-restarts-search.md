@@ -23,7 +23,7 @@ could answer.
 
 ## Test
 
-`tests/simulation/test_reconnecting_readers.py`.
+`tests/simulation/streams/test_reconnecting_readers.py`.
 
 ## Cost
 

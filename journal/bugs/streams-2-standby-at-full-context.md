@@ -23,7 +23,7 @@ now lowers the router's estimate, and the workers are correct.
 
 ## Test
 
-`test_warm_standby_confirms_a_full_context` in `tests/simulation/test_worker_verdicts.py`.
+`test_warm_standby_confirms_a_full_context` in `tests/simulation/scheduling/test_worker_verdicts.py`.
 
 ## Cost
 

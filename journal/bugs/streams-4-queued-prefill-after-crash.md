@@ -17,7 +17,7 @@ still cost no scan.
 
 ## Test
 
-`test_stream_in_a_long_prefill_queue_survives_the_crash_of_its_router` in `tests/simulation/test_correct_workers.py`.
+`test_stream_in_a_long_prefill_queue_survives_the_crash_of_its_router` in `tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

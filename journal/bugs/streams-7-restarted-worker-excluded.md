@@ -22,7 +22,7 @@ stream with a reader counts as replaced, and must not be paid for both epochs. I
 ## Test
 
 `test_only_worker_continues_a_stream_that_had_no_reader_during_its_restart` in
-`tests/simulation/test_correct_workers.py`.
+`tests/simulation/scheduling/test_correct_workers.py`.
 
 ## Cost
 

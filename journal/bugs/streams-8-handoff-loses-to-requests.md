@@ -16,7 +16,7 @@ A pool whose free slots a handoff cannot use keeps its other workers for it, unt
 
 ## Test
 
-`test_new_requests_do_not_take_the_only_slot_that_a_handoff_can_use` in `tests/simulation/test_promised_capacity.py`.
+`test_new_requests_do_not_take_the_only_slot_that_a_handoff_can_use` in `tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Both now happen only if the slot was lent because the reader left.
 
 ## Test
 
-`test_stream_whose_first_prefill_is_preempted_gets_an_end` in `tests/simulation/test_promised_capacity.py`.
+`test_stream_whose_first_prefill_is_preempted_gets_an_end` in `tests/simulation/scheduling/test_promised_capacity.py`.
 
 ## Cost
 

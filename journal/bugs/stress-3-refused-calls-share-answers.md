@@ -12,6 +12,6 @@ Status: fixed
 load gave 80 successful calls 80 distinct answers.
 
 **Test.** `test_retry_after_a_refusal_gets_its_own_answer_beside_an_ended_and_a_running_identical_call` in
-`tests/simulation/test_retry_refunds.py`.
+`tests/simulation/billing/test_retry_refunds.py`.
 
 **Cost.** Each such retry refunds one identical answer that was delivered, within the wallet's budget.

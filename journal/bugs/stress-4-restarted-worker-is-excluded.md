@@ -31,6 +31,6 @@ A crash before the first token is not excused: the prompt is then the likelier c
 They still reject a worker that returns after another, and a payment for only the last of such epochs.
 
 **Test.** `test_only_worker_continues_its_stream_after_a_restart`, in the simulator and on real processes, and its neighbors in
-`tests/simulation/test_correct_workers.py`.
+`tests/simulation/scheduling/test_correct_workers.py`.
 
 **Cost.** A crashing prompt can crash a model's only free worker twice instead of once.

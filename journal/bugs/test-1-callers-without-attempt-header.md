@@ -16,7 +16,7 @@ The fix of [known-5](known-5-close-before-receipt.md) restored both old forms. T
 
 ## Test
 
-The two tests that call `close_before_receipt` in `tests/simulation/test_undelivered_answers.py`, and
+The two tests that call `close_before_receipt` in `tests/simulation/billing/test_undelivered_answers.py`, and
 `test_reservation_and_key_are_released_whenever_a_caller_closes_before_its_receipt` in `tests/integration/test_caller_outcomes.py`.
 
 ## Cost

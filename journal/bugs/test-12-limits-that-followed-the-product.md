@@ -20,7 +20,7 @@ With default settings, 210 streams and no CPU nearly full, the limit is a consta
 
 ## Test
 
-`test_busy_process_batches_frames_and_disk_writes` in `tests/simulation/test_batching.py`. It fails if workers hold
+`test_busy_process_batches_frames_and_disk_writes` in `tests/simulation/router/test_batching.py`. It fails if workers hold
 tokens while the CPU is not full.
 
 ## Cost

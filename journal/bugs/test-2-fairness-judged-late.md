@@ -27,7 +27,7 @@ streams after 24 s, with limits of 0.75 and 1.33, stays. The product is unchange
 
 ## Test
 
-`test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares` in `tests/simulation/test_admission.py`.
+`test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares` in `tests/simulation/admission/test_admission.py`.
 If no slot is left for lighter wallets, all three seeds fail: one after 12 s, and two after 24 s.
 
 ## Cost

@@ -16,7 +16,7 @@ The fix of [known-17](known-17-model-change-interrupts.md) removed the restart. 
 
 ## Test
 
-`test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a_takeover` in `tests/simulation/test_vocabularies.py`.
+`test_members_that_lack_a_vocabulary_fetch_it_and_continue_the_stream_after_a_takeover` in `tests/simulation/streams/test_vocabularies.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ a read of the wallet, so other users got 429 beside six streams. They no longer 
 
 ## Test
 
-`test_requests_of_an_empty_wallet_do_not_count_toward_the_cpu_limit` in `tests/simulation/test_admission.py`, and
+`test_requests_of_an_empty_wallet_do_not_count_toward_the_cpu_limit` in `tests/simulation/admission/test_admission.py`, and
 `tests/audit/test_scenarios.py`. The scenarios ran on four cores of a busy machine:
 
 | Scenarios | Passed | Longest stall | Limit |

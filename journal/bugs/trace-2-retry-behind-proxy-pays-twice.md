@@ -3,7 +3,7 @@
 Status: fixed
 
 **Rule.** A keyless retry [gets a new answer, and the ledger refunds an earlier attempt](../retry-refunds.md). The test is
-`test_streaming_call_pays_once_if_a_proxy_took_its_first_response` in `tests/simulation/test_retry_refunds.py`. The rest of this
+`test_streaming_call_pays_once_if_a_proxy_took_its_first_response` in `tests/simulation/billing/test_retry_refunds.py`. The rest of this
 file describes 0.4.0, in which a retry joined a stream.
 
 **Found by** an independent tester of a recorded load under faults (a model).

@@ -26,7 +26,7 @@ would invalidate a receipt that the caller may have.
 ## Test
 
 `test_non_streaming_repeat_pays_only_for_a_delivered_answer` and
-`test_non_streaming_repeat_obeys_the_limit_on_unpaid_work` in `tests/simulation/test_reader_changes.py`.
+`test_non_streaming_repeat_obeys_the_limit_on_unpaid_work` in `tests/simulation/streams/test_reader_changes.py`.
 
 ## Cost
 

@@ -22,4 +22,4 @@ verified again.
 The leader now [checks its readers after 0.1 s](../verification-after-pauses.md). For local readers it looks for a pending FIN, as a
 tester (a model) had proposed.
 
-**Its tests.** `tests/simulation/test_short_pauses.py`, and `tests/integration/test_leader_pauses.py` on real processes.
+**Its tests.** `tests/simulation/billing/test_short_pauses.py`, and `tests/integration/test_leader_pauses.py` on real processes.

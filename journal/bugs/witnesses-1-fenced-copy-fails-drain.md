@@ -19,7 +19,7 @@ until the segment is closed by force or [deleted](../ledger-confirmation.md).
 Passing the fence to it in a `VoteReply` caused [absences-1](absences-1-obsolete-flag-fences-current-members.md), and was undone.
 
 ## Test
-`tests/integration/test_ledger_fences.py`: `test_router_with_a_fenced_copy_exits_with_0`. `tests/simulation/test_ledger_fences.py`:
+`tests/integration/test_ledger_fences.py`: `test_router_with_a_fenced_copy_exits_with_0`. `tests/simulation/journal/test_ledger_fences.py`:
 `test_copy_of_a_force_closed_segment_does_not_delay_a_drain`. The expected failure in `tests/known_issues/test_journal_issues.py`:
 `test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit`.
 

@@ -16,6 +16,6 @@ available worker no longer suspend the timeout. That also covers a resumed strea
 that waits for a busy worker whose short back-off ends before its answer does.
 
 **Test.** `test_waiting_prompts_end_within_15_seconds_after_all_workers_pause` in
-`tests/simulation/test_harmful_prompts.py`. Without the fix, its last stream ends after about 21 s.
+`tests/simulation/scheduling/test_harmful_prompts.py`. Without the fix, its last stream ends after about 21 s.
 
 **Cost.** Four bytes for each pool in gossip.

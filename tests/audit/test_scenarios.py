@@ -1,15 +1,11 @@
 """Runs each directed scenario of the independent check. See audit/README.md."""
 
-import os
 import re
-import subprocess
-import sys
 
 import pytest
 
-from audit.cluster import REPOSITORY
-from audit.scenarios.runner import SCENARIO_TIMEOUT_SECONDS, build_scenario_command, find_scenarios
-from nobleflow.localcluster import PrivilegeError
+from audit.scenarios.runner import SCENARIO_TIMEOUT_SECONDS, find_scenarios
+from tests.support.audit.scenarios import run_scenario
 
 REAL_TIME_PREFIXES = (
     "floods.",
@@ -25,18 +21,6 @@ MAX_KNOWN_FLOOD_STALL_SECONDS = 2
 
 def list_marks(name):
     return [pytest.mark.real_time] * name.startswith(REAL_TIME_PREFIXES) + [FLOOD_GROUP] * name.startswith("floods.")
-
-
-def run_scenario(name, tmp_path):
-    if os.geteuid():
-        raise PrivilegeError("a scenario's namespaces need root")
-    command = build_scenario_command(name, tmp_path)
-
-    result = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-
-    for log_file in sorted(tmp_path.glob("*.log")):
-        print(f"--- {log_file}", *log_file.read_text(errors="replace").splitlines()[-15:], sep="\n", file=sys.stderr)
-    return result
 
 
 def has_only_known_flood_stall(output):

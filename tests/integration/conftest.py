@@ -7,7 +7,7 @@ import pytest
 
 from nobleflow.localcluster import LocalCluster
 from tests.conftest import ClusterFactory
-from tests.integration.probe import Probe, ProbeFactory
+from tests.support.integration.probe import Probe, ProbeFactory
 
 
 @pytest.fixture

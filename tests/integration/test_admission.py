@@ -11,8 +11,8 @@ import pytest
 
 from nobleflow.localcluster import RouterNode
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS
-from tests.integration.probe import ENDLESS, Document, Probe, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, Document, Probe, ProbeFactory
+from tests.support.waiting import wait_until
 
 WORKER_COUNT = 8
 SLOT_COUNT = 32

@@ -33,7 +33,7 @@ from nobleflow.localcluster.node_factory import build_command
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 WORKLOAD_FILE = Path(__file__).parents[2] / "workloads" / "mixed-faults.toml"
 PUBLIC_REPORT_KEYS = {

@@ -11,9 +11,9 @@ import aiohttp
 import pytest
 
 from nobleflow.localcluster.process_tree import list_processes
-from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Response, build_refusal
-from tests.support import wait_until
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.probe import ENDLESS, Response, build_refusal
+from tests.support.waiting import wait_until
 
 BODIES = {
     "/v1/chat/completions": {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 20},

@@ -8,8 +8,8 @@ import socket
 import ssl
 
 from benchmarks.flood_senders import build_request
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory
+from tests.support.waiting import wait_until
 from tests.unit.connections.support import MemoryTlsClient
 
 

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.probe import ENDLESS
 
 MAX_ROUTER_COUNT = 9
 ZONE_COUNT = 3

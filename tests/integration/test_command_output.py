@@ -13,8 +13,8 @@ import pytest
 from nobleflow.network.secrets_file import read_ledger_secrets, read_secrets
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key
 from tests.conftest import ClusterFactory
-from tests.integration.commands import NOBLEFLOW, run_command
-from tests.support import wait_until
+from tests.support.integration.commands import NOBLEFLOW, run_command
+from tests.support.waiting import wait_until
 
 PIPE_BYTES = 4096
 SECRETS = generate_secrets()

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 
 async def store_response(probe):

@@ -15,11 +15,11 @@ import aiohttp
 import pytest
 
 from nobleflow.client import AsyncClient
-from tests.certificates import create_certificates
-from tests.integration.commands import NOBLEFLOW, run_command
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.integration.commands import NOBLEFLOW, run_command
+from tests.support.integration.operations import DEPLOY_DIRECTORY
+from tests.support.waiting import wait_until
 
-DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 HOST = "localhost"
 
 

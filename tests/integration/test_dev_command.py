@@ -12,9 +12,9 @@ import pytest
 
 from nobleflow.client import AsyncClient
 from nobleflow.localcluster.process_tree import has_exited
-from tests.integration.commands import NOBLEFLOW, run_command, run_program
-from tests.integration.dev_process import run_dev
-from tests.support import wait_until
+from tests.support.integration.commands import NOBLEFLOW, run_command, run_program
+from tests.support.integration.dev_process import run_dev
+from tests.support.waiting import wait_until
 
 
 async def test_cluster_file_and_sample_request_work_and_a_restart_keeps_all_data(tmp_path: Path) -> None:

@@ -1,7 +1,7 @@
 """Once a router serves, its event loop never waits for a file."""
 
-from tests.integration.probe import ENDLESS, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, ProbeFactory
+from tests.support.waiting import wait_until
 
 TRACER_MODULE = """
 import os, sys, threading, traceback

@@ -20,7 +20,7 @@ from nobleflow.localcluster.disk import LoopDisk
 from nobleflow.localcluster.network import Network
 from nobleflow.localcluster.process_tree import has_exited, list_processes
 from nobleflow.localcluster.system import require_privileges, run_program
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 PORT = 9000
 UDP_RECEIVER = f"""

@@ -5,8 +5,8 @@ import os
 from pathlib import Path
 
 from nobleflow.localcluster import RouterNode
-from tests.integration.probe import ENDLESS, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, ProbeFactory
+from tests.support.waiting import wait_until
 
 
 def fill_disk(router: RouterNode) -> Path:

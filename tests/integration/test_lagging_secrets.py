@@ -10,10 +10,10 @@ from nobleflow.localcluster import RouterNode
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.ledger import ListRevocations, ReceiptInfo
-from tests.integration.commands import run_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory
-from tests.integration.test_renewals import rotate_signing_secret, wait_for_totals
-from tests.support import wait_until
+from tests.support.integration.commands import run_command
+from tests.support.integration.operations import rotate_signing_secret, wait_for_totals
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory
+from tests.support.waiting import wait_until
 
 
 async def restart_with_secrets(probe: Probe, router: RouterNode, path: Path) -> None:

@@ -9,10 +9,10 @@ from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork
 from nobleflow.cluster.reachability import Probe
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import build_process_id
-from nobleflow.router.peer_calls import PeerCall
-from nobleflow.router.peer_frames import CoreBatch, decode_peer_frame
-from tests.later_release import UNKNOWN_FRAME, encode_extended_frame
-from tests.support import wait_until
+from nobleflow.router.admin.peer_calls import PeerCall
+from nobleflow.router.runtime.peer_frames import CoreBatch, decode_peer_frame
+from tests.support.later_release import UNKNOWN_FRAME, encode_extended_frame
+from tests.support.waiting import wait_until
 
 
 class LaterProcess:

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.integration.probe import Probe, build_done
-from tests.support import wait_until
+from tests.support.integration.probe import Probe, build_done
+from tests.support.waiting import wait_until
 
 MAX_TOKENS = 60
 PAUSE_OFFSET = 10

@@ -22,7 +22,7 @@ from nobleflow.localcluster import LocalCluster
 from nobleflow.localcluster.system import run_program
 from nobleflow.protocol.ledger import GetWallets
 from tests.conftest import ClusterFactory
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 OPERATIONS_PER_SECOND = 1000
 

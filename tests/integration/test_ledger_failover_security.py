@@ -14,7 +14,7 @@ from nobleflow.localcluster import LocalCluster
 from nobleflow.network.secrets_file import get_ledger_secrets_file, write_secrets
 from nobleflow.protocol.credentials import LedgerSecrets, generate_secret
 from tests.conftest import ClusterFactory
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 
 async def list_accepting_servers(member: Member, context: ssl.SSLContext) -> list[str]:

@@ -9,11 +9,11 @@ from functools import partial
 import aiohttp
 import pytest
 
-from nobleflow.journal.records import FORMAT_VERSION, encode_file_header
-from tests.integration.commands import run_command
-from tests.integration.probe import ENDLESS
-from tests.integration.test_router_loss import list_replicas, wait_for_copies
-from tests.support import wait_until
+from nobleflow.journal.storage.records import FORMAT_VERSION, encode_file_header
+from tests.support.integration.commands import run_command
+from tests.support.integration.operations import list_replicas, wait_for_copies
+from tests.support.integration.probe import ENDLESS
+from tests.support.waiting import wait_until
 
 TIMEOUT = aiohttp.ClientTimeout(total=30)
 

@@ -2,64 +2,19 @@
 
 import asyncio
 import socket
-import ssl
 
-import asyncpg
 import psutil
 
-from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses, wait_until_fully_replicated
-from nobleflow.ledger.node.certificates import TlsFiles
-from nobleflow.localcluster import LocalCluster
-from nobleflow.localcluster.node import LedgerNode
-from nobleflow.protocol.ledger import Deposit
+from benchmarks.ledger_load import TIMEOUT_SECONDS, wait_until_fully_replicated
 from tests.conftest import ClusterFactory
-from tests.support import wait_until
-
-
-async def start_ledger(
-    start_cluster: ClusterFactory, *parameters: str, disk_faults: bool = False
-) -> tuple[LocalCluster, list[LedgerNode]]:
-    options = {"postgres_parameter": list(parameters)}
-    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options, disk_faults=disk_faults)
-    await cluster.create_wallet(100, "alice")
-    return cluster, await wait_until_fully_replicated(cluster)
-
-
-async def deposit_credits(cluster: LocalCluster, amount: int) -> None:
-    await cluster.ledger_client.execute(Deposit("alice", f"deposit-{amount}", amount), TIMEOUT_SECONDS)
-
-
-async def assert_balance(cluster: LocalCluster, expected_balance: int) -> None:
-    await wait_until_fully_replicated(cluster)
-    await deposit_credits(cluster, 1)
-    [wallet] = await cluster.ledger_client.get_wallets(["alice"])
-    assert wallet.balance == expected_balance + 1
-
-
-async def wait_for_status(cluster: LocalCluster, nodes: list[LedgerNode], expected_text: str) -> LedgerNode:
-    """Return the first of `nodes` whose role is `expected_text`, or whose waiting reason contains it."""
-
-    async def find_node() -> LedgerNode | None:
-        statuses = await fetch_node_statuses(cluster)
-        for node in nodes:
-            if (status := statuses.get(node.node_id)) and expected_text in (status.waiting_reason or status.role):
-                return node
-        return None
-
-    return await wait_until(find_node, TIMEOUT_SECONDS, 0.2)
-
-
-async def connect_database(node: LedgerNode, user: str = "postgres") -> asyncpg.Connection:
-    context = TlsFiles(node.data_directory / "servers/tls").create_context(ssl.Purpose.SERVER_AUTH)
-    return await asyncpg.connect(f"postgresql://{user}@{node.host}:{node.port + 1}/{user}", ssl=context)
-
-
-async def fetch_value(node: LedgerNode, query: str, user: str = "postgres") -> object:
-    connection = await connect_database(node, user)
-    try:
-        return await connection.fetchval(query)
-    finally:
-        await connection.close()
+from tests.support.integration.ledger_scenarios import (
+    assert_balance,
+    deposit_credits,
+    fetch_value,
+    start_ledger,
+    wait_for_status,
+)
+from tests.support.waiting import wait_until
 
 
 async def test_primary_that_resumes_after_its_lease_cannot_take_a_free_lock(start_cluster: ClusterFactory) -> None:

@@ -17,14 +17,14 @@ from nobleflow.ledger.node.recovery import is_fully_replicated
 from nobleflow.localcluster.system import run_program
 from nobleflow.protocol.ledger import Audit, GetWallets
 from tests.conftest import ClusterFactory
-from tests.integration.test_ledger_node_durability import (
+from tests.support.integration.ledger_scenarios import (
     assert_balance,
     deposit_credits,
     fetch_value,
     start_ledger,
     wait_for_status,
 )
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 
 async def test_primary_with_a_hung_service_is_replaced_and_the_service_restarts(start_cluster: ClusterFactory) -> None:

@@ -19,8 +19,8 @@ from nobleflow.ledger.node.binaries import build_server_command, find_postgres_d
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import Audit, Deposit
 from tests.conftest import ClusterFactory
-from tests.integration.test_ledger_node_durability import connect_database, fetch_value, wait_for_status
-from tests.support import wait_until
+from tests.support.integration.ledger_scenarios import connect_database, fetch_value, wait_for_status
+from tests.support.waiting import wait_until
 
 MANUAL_FILE = Path(__file__).parents[2] / "docs/ledger-failover.md"
 PAUSE_FILE_NAME = "pause-archiver"

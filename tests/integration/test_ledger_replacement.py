@@ -1,9 +1,9 @@
 """Routers report a ledger that comes back empty or restored, and only such a one."""
 
 from nobleflow.protocol.ledger import Deposit
-from nobleflow.router.ledger_progress import read_progress
-from tests.integration.probe import ProbeFactory
-from tests.support import wait_until
+from nobleflow.router.runtime.ledger_progress import read_progress
+from tests.support.integration.probe import ProbeFactory
+from tests.support.waiting import wait_until
 
 MESSAGE = "ledger was replaced by an empty or earlier one"
 

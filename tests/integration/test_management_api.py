@@ -9,20 +9,10 @@ import pytest
 from nobleflow.network.secrets_file import read_secrets, write_secrets
 from nobleflow.protocol.credentials import verify_worker_credential
 from nobleflow.protocol.ledger import Audit
-from tests.integration.commands import run_command
-from tests.integration.probe import Document, Probe, Response, build_done
-from tests.support import wait_until
-
-
-async def send_request(probe: Probe, method: str, path: str, body: Document | None = None, **options) -> Response:
-    token = probe.cluster.secrets.management_tokens[0]
-    return await probe.send_request(method, f"/management/v1{path}", token=token, json=body, **options)
-
-
-async def call_api(probe: Probe, method: str, path: str, body: Document | None = None, **options) -> Document:
-    response = await send_request(probe, method, path, body, **options)
-    assert response.status == 200, response
-    return response.document
+from tests.support.integration.commands import run_command
+from tests.support.integration.operations import call_api, send_request
+from tests.support.integration.probe import Document, Probe, build_done
+from tests.support.waiting import wait_until
 
 
 async def test_credits_go_from_a_payment_through_an_answer_to_a_payout(probe: Probe) -> None:

@@ -10,8 +10,8 @@ from langchain_core.exceptions import ContextOverflowError
 from langchain_openai import ChatOpenAI
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from tests.integration.probe import Probe, ProbeFactory
-from tests.javascript import run_script
+from tests.support.integration.probe import Probe, ProbeFactory
+from tests.support.javascript import run_script
 
 
 def build_options(probe: Probe, router_index: int = 0) -> dict[str, str]:

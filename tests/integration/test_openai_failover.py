@@ -7,9 +7,9 @@ import signal
 import pytest
 
 from nobleflow.protocol.ledger import ListReceipts
-from tests.integration.applications import Applications
-from tests.integration.probe import Probe, ProbeFactory
-from tests.integration.test_openai_sdks import read_journal_text
+from tests.support.integration.applications import Applications
+from tests.support.integration.openai_clients import read_journal_text
+from tests.support.integration.probe import Probe, ProbeFactory
 
 TOKEN_COUNT = 200
 """The simulated model writes no shorter answer."""

@@ -13,9 +13,9 @@ from nobleflow.protocol.credentials import sign_api_key, sign_worker_credential
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import RevokeSegment
 from nobleflow.protocol.worker import SPARE_FRAME
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
-from tests.support import wait_until
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
+from tests.support.waiting import wait_until
 
 
 async def get_router_states(probe: Probe) -> dict[str, str]:

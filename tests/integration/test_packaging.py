@@ -7,8 +7,8 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from tests.integration.commands import run_program
-from tests.integration.dev_process import run_dev
+from tests.support.integration.commands import run_program
+from tests.support.integration.dev_process import run_dev
 
 CHECKOUT = Path(__file__).parents[2]
 UNTRACKED_NAMES = [".git", *(line.rstrip("/") for line in (CHECKOUT / ".gitignore").read_text().splitlines())]

@@ -15,18 +15,18 @@ import pytest
 
 from nobleflow.localcluster.system import require_privileges
 from nobleflow.network.event_loop import run_event_loop
-from tests.integration.probe import ProbeFactory
-from tests.integration.test_deployment import DEPLOY_DIRECTORY
-from tests.integration.test_openai_sdks import LANGUAGES, Answer
-from tests.support import wait_until
-from tests.unit.api.fakes import parse_events, serve_api
-from tests.unit.api.test_connections import (
+from tests.support.integration.openai_clients import LANGUAGES, Answer
+from tests.support.integration.operations import DEPLOY_DIRECTORY
+from tests.support.integration.probe import ProbeFactory
+from tests.support.unit.api import (
     build_request,
     connect_socket,
     drop_incoming_packets,
     read_until_closed,
     wait_for_reader,
 )
+from tests.support.waiting import wait_until
+from tests.unit.api.fakes import parse_events, serve_api
 
 CLONE_NEWNET = 0x40000000
 NGINX_CONFIG = """

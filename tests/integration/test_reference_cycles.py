@@ -12,9 +12,9 @@ import pytest
 
 from nobleflow.localcluster import LocalCluster, ServerNode, node_factory
 from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS, UNACKNOWLEDGED_TIMEOUT_SECONDS
-from tests.integration import cycle_census
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration import cycle_census
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory
+from tests.support.waiting import wait_until
 
 MESSAGES = [{"role": "user", "content": "Why do tides turn?"}]
 

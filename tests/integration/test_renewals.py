@@ -10,34 +10,16 @@ from urllib.parse import urlsplit
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.network.certificates import fetch_expiry_time, read_expiry_time
 from nobleflow.network.secrets_file import read_secrets
-from nobleflow.protocol.credentials import sign_api_key, sign_worker_credential, verify_worker_credential
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory
-from tests.integration.test_worker_command import list_events
-from tests.support import wait_until
+from nobleflow.protocol.credentials import sign_worker_credential, verify_worker_credential
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.operations import list_events, rotate_signing_secret, wait_for_totals
+from tests.support.integration.probe import ENDLESS, ProbeFactory
+from tests.support.waiting import wait_until
 
 
 def get_path_option(node, name: str) -> Path:
     arguments = [part for argument in node.command for part in argument.split("=", 1)]
     return Path(arguments[arguments.index(name) + 1])
-
-
-async def rotate_signing_secret(probe: Probe, step: str, *options: str) -> None:
-    """Without `options`, `retire` changes only the file, from which the routers must then learn of it."""
-    secrets_file = probe.cluster.secrets_file
-    options = options or (("--no-permanent",) if step == "retire" else ())
-    await run_command("secrets", "rotate", secrets_file, "--kind", "signing", "--step", step, "--force", *options)
-    probe.wallet = probe.wallet._replace(
-        api_key=sign_api_key(read_secrets(secrets_file), probe.wallet.wallet_id, "key")
-    )
-
-
-async def wait_for_totals(probe: Probe, **expected_totals: object) -> None:
-    async def has_totals() -> bool:
-        totals = (await probe.get_document("/admin/status", token=probe.cluster.admin_token))["totals"]
-        return expected_totals.items() <= totals.items()
-
-    await wait_until(has_totals, interval_seconds=0.2)
 
 
 async def test_workers_renew_their_credentials_during_an_answer_and_keep_them(start_probe: ProbeFactory) -> None:

@@ -7,9 +7,9 @@ import pytest
 
 from nobleflow.network.certificates import fetch_expiry_time, read_expiry_time
 from nobleflow.network.tls import create_client_context
-from tests.certificates import create_certificates
-from tests.support import wait_until
-from tests.unit.network.test_certificates import renew_certificate
+from tests.support.certificates import create_certificates
+from tests.support.unit.routers import renew_certificate
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("listener", ["public", "peer", "ledger"])

@@ -12,10 +12,10 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from nobleflow.protocol.identifiers import parse_receipt
-from tests.integration.clocks import set_clock_offset
-from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Response, build_done, build_refusal
-from tests.support import wait_until
+from tests.support.integration.clocks import set_clock_offset
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, Response, build_done, build_refusal
+from tests.support.waiting import wait_until
 
 
 async def test_open_stream_outlives_a_thousand_segments_and_a_clock_correction(

@@ -2,8 +2,8 @@
 
 import json
 
-from tests.integration.commands import run_json_command
-from tests.integration.probe import ProbeFactory
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.probe import ProbeFactory
 
 NEW_MODEL_CONFIG = """
 [[models]]

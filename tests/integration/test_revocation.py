@@ -11,10 +11,11 @@ from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secret, sign_api_key
 from nobleflow.protocol.ledger import RevokeKey, RevokeWorker, WithdrawEarnings
 from nobleflow.protocol.worker import Earnings, Rejected
-from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Probe, build_done, build_refusal
-from tests.integration.test_management_api import call_api
-from tests.support import wait_until
+from tests.support.integration.billing_scenarios import fetch_failed_checks
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.operations import call_api
+from tests.support.integration.probe import ENDLESS, Probe, build_done, build_refusal
+from tests.support.waiting import wait_until
 
 
 async def change_signing_secrets(probe: Probe, signing_secrets: list[str]) -> None:
@@ -188,11 +189,6 @@ async def test_router_that_has_lost_only_the_ledger_learns_of_a_revocation(
     await cluster.ledger_client.execute(RevokeWorker(worker.worker_id))
 
     assert "revoked" in (await worker.wait_for_frame(Rejected)).message
-
-
-async def fetch_failed_checks(probe: Probe, router: RouterNode) -> list[str]:
-    async with probe.session.get(f"{router.url}/readyz") as response:
-        return (await response.json())["failed_checks"]
 
 
 async def test_router_without_the_ledger_is_unready_only_while_another_has_it(

@@ -8,8 +8,8 @@ import signal
 import pytest
 
 from nobleflow.network.secrets_file import read_secrets
-from tests.integration.commands import run_command
-from tests.support import wait_until
+from tests.support.integration.commands import run_command
+from tests.support.waiting import wait_until
 
 UNCONFIRMED_EXIT_CODE = 4
 

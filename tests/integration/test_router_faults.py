@@ -6,8 +6,8 @@ import signal
 import pytest
 
 from nobleflow.localcluster import DiskState, Isolation
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
+from tests.support.waiting import wait_until
 
 
 async def finish_streams(probe: Probe, *streams: Stream) -> None:

@@ -4,23 +4,10 @@ import signal
 
 import pytest
 
-from nobleflow.localcluster import RouterNode
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream
-from tests.support import wait_until
-
-
-async def list_replicas(probe: Probe, stream: Stream) -> list[RouterNode]:
-    return [probe.cluster.get_node(key) for key in (await probe.inspect_stream(stream.receipt))["replica_router_ids"]]
-
-
-async def wait_for_copies(probe: Probe, *streams: Stream) -> None:
-    async def has_three_copies() -> bool:
-        paths = [f"/admin/segments/{stream.receipt}" for stream in streams]
-        reports = [await probe.get_document(path, token=probe.cluster.admin_token) for path in paths]
-        return all(sum(item["phase"] in ("active", "closed") for item in report["members"]) == 3 for report in reports)
-
-    await wait_until(has_three_copies, interval_seconds=0.2)
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.operations import list_replicas, wait_for_copies
+from tests.support.integration.probe import ENDLESS, ProbeFactory
+from tests.support.waiting import wait_until
 
 
 async def test_streams_outlive_all_routers_that_their_receipts_name(start_probe: ProbeFactory) -> None:

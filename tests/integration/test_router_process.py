@@ -16,9 +16,9 @@ from nobleflow.dataplane.kernels.cache import get_cache_directory
 from nobleflow.localcluster import RouterNode
 from nobleflow.localcluster.process_tree import has_exited
 from tests.conftest import ClusterFactory
-from tests.integration.commands import NOBLEFLOW, run_command, run_program
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration.commands import NOBLEFLOW, run_command, run_program
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory
+from tests.support.waiting import wait_until
 
 
 def list_children(router: RouterNode) -> list[psutil.Process]:

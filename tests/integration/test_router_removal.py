@@ -2,12 +2,11 @@
 
 import shutil
 
-from nobleflow.router.data_directory import read_members
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, build_refusal
-from tests.integration.test_router_loss import list_replicas
-from tests.integration.test_segment_progress import break_disk
-from tests.support import wait_until
+from nobleflow.router.runtime.data_directory import read_members
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.operations import break_disk, list_replicas
+from tests.support.integration.probe import ENDLESS, build_refusal
+from tests.support.waiting import wait_until
 
 
 async def test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_released(start_probe):

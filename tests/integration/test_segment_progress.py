@@ -1,37 +1,19 @@
 """A segment advances while a quorum can talk and write. Otherwise readers and operators are told so."""
 
 import asyncio
-import contextlib
 import signal
-import subprocess
-from collections.abc import Iterator
 
 import msgspec
 import pytest
 
 from nobleflow.api.operations import ClusterStatus
 from nobleflow.localcluster import RouterNode
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Document, Probe, ProbeFactory, Stream
-from tests.integration.test_router_loss import list_replicas, wait_for_copies
-from tests.support import wait_until
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.operations import break_disk, list_replicas, wait_for_copies
+from tests.support.integration.probe import ENDLESS, Document, Probe, ProbeFactory, Stream
+from tests.support.waiting import wait_until
 
 for_each_disk_fault = pytest.mark.parametrize("fault", ["failing", "hung"])
-
-
-@contextlib.contextmanager
-def break_disk(router: RouterNode, fault: str) -> Iterator[None]:
-    """Shut down or freeze the router's own file system. Only a frozen one works again afterwards."""
-    if fault == "failing":
-        router.disk.cut_power()
-        yield
-        return
-    assert router.disk.root_directory.is_mount()
-    subprocess.run(["fsfreeze", "--freeze", router.disk.root_directory], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["fsfreeze", "--unfreeze", router.disk.root_directory], check=True)
 
 
 async def get_status(probe: Probe, router: RouterNode | None = None) -> Document:

@@ -6,9 +6,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from nobleflow.localcluster.incidents import list_loop_stalls
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory
-from tests.support import wait_until
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory
+from tests.support.waiting import wait_until
 
 
 async def sum_metric(probe: Probe, name: str, **labels: str) -> float:
@@ -24,7 +24,7 @@ async def sum_metric(probe: Probe, name: str, **labels: str) -> float:
 async def test_wait_for_a_paused_router_is_reported_in_full(
     start_probe: ProbeFactory, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("tests.integration.probe.IDLE_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("tests.support.integration.probe.IDLE_TIMEOUT_SECONDS", 60)
     probe = await start_probe(worker_count=2)
     cluster, stream = probe.cluster, await probe.start_stream(ENDLESS)
     leader = await probe.find_leader(stream)

@@ -6,12 +6,12 @@ import signal
 import psutil
 import pytest
 
-from nobleflow.journal.catalog import decode_catalog
+from nobleflow.journal.storage.catalog import decode_catalog
 from nobleflow.localcluster import RouterNode
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, get_segment_members, parse_receipt
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream
-from tests.support import wait_until
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, Stream
+from tests.support.waiting import wait_until
 
 
 def set_process_count(router: RouterNode, process_count: int) -> None:

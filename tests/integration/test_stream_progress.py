@@ -6,8 +6,8 @@ import itertools
 import pytest
 
 from nobleflow.protocol.worker import Prepare
-from tests.integration.probe import Probe, build_done
-from tests.integration.scripted_worker import ScriptedWorker
+from tests.support.integration.probe import Probe, build_done
+from tests.support.integration.scripted_worker import ScriptedWorker
 
 MAX_TOKENS = 10
 

@@ -10,8 +10,8 @@ from nobleflow.ledger.client import LEDGER_SERVICE
 from nobleflow.localcluster import RouterNode
 from nobleflow.network.link import LinkOptions, connect_link
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, build_done, build_refusal
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, build_done, build_refusal
+from tests.support.waiting import wait_until
 
 
 async def test_any_router_resumes_at_any_offset_during_and_after_the_answer(start_probe: ProbeFactory) -> None:

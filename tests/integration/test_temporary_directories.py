@@ -4,8 +4,8 @@ from pathlib import Path
 
 import psutil
 
-from tests.integration.probe import ProbeFactory, build_done
-from tests.support import wait_until
+from tests.support.integration.probe import ProbeFactory, build_done
+from tests.support.waiting import wait_until
 
 
 async def restart_with_private_dev_shm(cluster, mount_options):

@@ -29,8 +29,8 @@ from nobleflow.protocol.credentials import (
     sign_api_key,
     sign_worker_credential,
 )
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 
 INTERNAL_HOST = "127.0.0.1"
 PUBLIC_HOST = "localhost"

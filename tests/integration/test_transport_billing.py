@@ -9,10 +9,10 @@ from urllib.parse import urlsplit
 import pytest
 
 from nobleflow.protocol.ledger import ListReceipts
-from tests.integration.probe import Probe, ProbeFactory
-from tests.integration.test_openai_sdks import read_journal_text
-from tests.javascript import SCRIPT_DIRECTORY
-from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
+from tests.support.integration.openai_clients import read_journal_text
+from tests.support.integration.probe import Probe, ProbeFactory
+from tests.support.javascript import SCRIPT_DIRECTORY
+from tests.support.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
 
 pytestmark = pytest.mark.parametrize("language", LANGUAGES)
 

@@ -16,8 +16,8 @@ from nobleflow.protocol.worker import (
     Report,
     encode_frame,
 )
-from tests.integration.probe import ENDLESS, Probe, build_done
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, Probe, build_done
+from tests.support.waiting import wait_until
 
 VALID_TOKEN_COUNT = 20
 MAX_TOKENS = 60

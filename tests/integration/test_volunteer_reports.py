@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.integration.commands import run_command, run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, build_done
-from tests.support import wait_until
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, build_done
+from tests.support.waiting import wait_until
 
 
 async def test_no_view_says_paid_after_a_restored_ledger_refused_the_settlement(probe: Probe) -> None:

@@ -13,7 +13,7 @@ from nobleflow.localcluster import LocalCluster, Wallet
 from nobleflow.localcluster.control import serve_control
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from tests.conftest import ClusterFactory
-from tests.javascript import run_script
+from tests.support.javascript import run_script
 
 BALANCE = 100_000
 

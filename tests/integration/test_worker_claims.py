@@ -8,9 +8,9 @@ from nobleflow.protocol import worker as frames
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import build_receipt, parse_receipt
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID
-from tests.integration.commands import run_json_command
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
-from tests.support import wait_until
+from tests.support.integration.commands import run_json_command
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
+from tests.support.waiting import wait_until
 
 CONTEXT_TOKENS = SIMULATED_MODEL.context_tokens
 

@@ -17,10 +17,11 @@ from nobleflow.network.tls import create_server_context
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.worker import WORKER_PATH, Welcome, encode_frame
 from nobleflow.worker.pause import PauseRequests
-from tests.certificates import create_certificates
 from tests.conftest import ClusterFactory
-from tests.integration.commands import NOBLEFLOW, run_command, run_program
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.integration.commands import NOBLEFLOW, run_command, run_program
+from tests.support.integration.operations import list_events
+from tests.support.waiting import wait_until
 from tests.unit.worker.fake_llama_server import ANSWER_IDS, CONTEXT_TOKENS, FakeLlamaServer
 
 CREDENTIAL = "nfw.volunteer.0123"
@@ -49,11 +50,6 @@ async def start_worker(tmp_path):
 
 async def read_line(process):
     return (await asyncio.wait_for(process.stdout.readline(), 60)).decode()
-
-
-def list_events(worker, name):
-    events = [json.loads(line) for line in worker.read_log().splitlines() if line.endswith("}")]
-    return [event for event in events if event["event"] == name]
 
 
 async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: ClusterFactory, start_worker) -> None:

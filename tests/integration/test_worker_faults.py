@@ -6,9 +6,9 @@ import time
 import pytest
 
 from nobleflow.protocol.worker import Notice, Stop
-from tests.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
-from tests.integration.scripted_worker import ScriptedWorker
-from tests.support import wait_until
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, Stream, build_done
+from tests.support.integration.scripted_worker import ScriptedWorker
+from tests.support.waiting import wait_until
 
 
 async def wait_for_author(stream: Stream, worker: ScriptedWorker) -> None:

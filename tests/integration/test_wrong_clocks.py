@@ -7,9 +7,9 @@ import pytest
 from audit.certificates import FAKETIME
 from nobleflow.protocol.ledger import RevokeWorker
 from nobleflow.protocol.worker import Rejected
-from tests.integration.probe import ENDLESS, build_done
-from tests.integration.test_billing import MAX_TOKENS, proxy, start_proxied_probe  # noqa: F401
-from tests.support import wait_until
+from tests.support.integration.billing_scenarios import MAX_TOKENS, start_proxied_probe
+from tests.support.integration.probe import ENDLESS, build_done
+from tests.support.waiting import wait_until
 
 HOUR_SECONDS = 3600
 YEAR_SECONDS = 365 * 86400
@@ -78,7 +78,7 @@ async def test_revoked_worker_earns_nothing_after_the_ledgers_date_is_set_back(p
 @pytest.mark.parametrize("ledger_restart_count", [1, 2], ids=["routers reach its service", "they never do"])
 async def test_ended_stream_is_paid_after_a_revocation_with_an_earlier_date(
     start_probe,
-    proxy,  # noqa: F811
+    proxy,
     restarts_routers,
     ledger_restart_count,
 ):

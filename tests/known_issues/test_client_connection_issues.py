@@ -10,10 +10,9 @@ from nobleflow.api.http.liveness import compute_recheck_delay
 from nobleflow.client import AsyncClient
 from nobleflow.client import openai as transport
 from tests.known_issues.setup_checks import check_setup
-from tests.support import wait_until
+from tests.support.unit.clients import NO_RESPONSE, OPEN_STREAM, REQUEST, create_sdk, encode_response, serve_responses
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY
-from tests.unit.client.test_close_reports import NO_RESPONSE, OPEN_STREAM, REQUEST, encode_response, serve_responses
-from tests.unit.client.test_openai_transport import create_sdk
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="partitions-4: the silence includes 2 s without a probe")

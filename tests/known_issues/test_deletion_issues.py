@@ -3,8 +3,8 @@
 import pytest
 
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.journal_cluster import JournalCluster
-from tests.simulation.test_journal_closing import fill_segment, has_log_payload
+from tests.simulation.journal.cluster import JournalCluster
+from tests.support.simulation.journal_scenarios import fill_segment, has_log_payload
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="logs-2: the release waits for every voter")

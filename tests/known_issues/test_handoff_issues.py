@@ -6,13 +6,19 @@ import pytest
 
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.test_invalid_output import settle_stream
-from tests.simulation.test_warm_standbys import ANSWER_LENGTH, create_cluster, finish_stream, open_stream, start_stream
+from tests.support.simulation.warm_standbys import (
+    ANSWER_LENGTH,
+    create_cluster,
+    finish_stream,
+    open_stream,
+    start_stream,
+)
+from tests.support.simulation.worker_scenarios import settle_stream
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="handoffs-3: up to 32 unproven workers are asked")
 def test_handoffs_3_empty_answer_reaches_few_workers(monkeypatch):
-    monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
+    monkeypatch.setattr("nobleflow.router.core.router_core.REBALANCE_INTERVAL_SECONDS", inf)
     with check_setup():
         cluster = SimulatedCluster().start(60)
         client = cluster.open_stream(answer_length=0)

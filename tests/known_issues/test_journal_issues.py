@@ -4,16 +4,18 @@ import pytest
 
 from nobleflow.protocol.identifiers import parse_receipt
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.journal_cluster import JournalCluster
-from tests.simulation.memory_storage import MemoryDisk
+from tests.simulation.journal.cluster import JournalCluster
 from tests.simulation.stale_members import (
     expire_stream_without_one_member,
 )
-from tests.simulation.test_graceful_exits import assert_resumption, stop_concurrently, stop_gracefully
-from tests.simulation.test_journal_closing import fill_segment, has_log_payload
-from tests.simulation.test_journal_erasures import PROMPT
-from tests.simulation.test_journal_identities import Scenario
-from tests.simulation.test_router_loss_scenarios import start_stream
+from tests.support.simulation.journal_scenarios import PROMPT, Scenario, fill_segment, has_log_payload
+from tests.support.simulation.memory_storage import MemoryDisk
+from tests.support.simulation.router_scenarios import (
+    assert_resumption,
+    start_stream,
+    stop_concurrently,
+    stop_gracefully,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-3: two empty disks wait for `force-close`")

@@ -2,13 +2,13 @@
 
 import pytest
 
-from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
+from nobleflow.ledger.service.activity import ServiceActivity
 from nobleflow.protocol.ledger import Deposit
 from tests.integration.ledger.conftest import postgres_database, superuser_dsn  # noqa: F401
 from tests.integration.ledger.support import LINK_OPTIONS, Client, run_ledger, run_service
-from tests.integration.ledger.test_rollbacks import copy_database
 from tests.known_issues.setup_checks import check_setup
+from tests.support.integration.ledger_scenarios import copy_database
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="failover-5: a full restart may promote a node of 0.3.0")

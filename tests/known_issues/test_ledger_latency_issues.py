@@ -14,14 +14,7 @@ from nobleflow.ledger.node.etcd import _encode
 from nobleflow.ledger.node.patroni_state import _SYNC_KEY
 from nobleflow.ledger.node.recovery import EmptyCopy, NodeStatus
 from tests.known_issues.setup_checks import check_setup
-from tests.unit.ledger.test_slow_primary import (
-    MEMBERS,
-    PRIMARY,
-    STANDBY,
-    THIRD_NODE,
-    run_in_virtual_time,
-    run_watchdog,  # noqa: F401
-)
+from tests.support.unit.ledger_nodes import MEMBERS, PRIMARY, STANDBY, THIRD_NODE, run_in_virtual_time
 
 
 def is_startup_barrier_opened(data_directory, round_trip_seconds):
@@ -73,7 +66,7 @@ def test_money_4_another_node_can_take_over_from_a_successor_that_pauses_at_its_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="links-3: the target's link must be under 0.15 s")
-def test_links_3_etcd_leadership_moves_to_a_link_that_is_three_times_faster(run_watchdog):  # noqa: F811
+def test_links_3_etcd_leadership_moves_to_a_link_that_is_three_times_faster(run_watchdog):
     with check_setup():
         assert run_watchdog({PRIMARY: 0.6, THIRD_NODE: 0.12}, 10, etcd_leader=PRIMARY).transfer_targets
 
@@ -81,7 +74,7 @@ def test_links_3_etcd_leadership_moves_to_a_link_that_is_three_times_faster(run_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="links-4: a standby with only slow links revokes nothing")
-def test_links_4_stalled_primary_is_replaced_although_all_links_are_slow(run_watchdog):  # noqa: F811
+def test_links_4_stalled_primary_is_replaced_although_all_links_are_slow(run_watchdog):
     with check_setup():
         assert run_watchdog({PRIMARY: 0.25, THIRD_NODE: 0.25}, 60, is_committing=False).revoke_lock.called
 

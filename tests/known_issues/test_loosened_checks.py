@@ -4,11 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.audit.test_checkers import build_checker, build_replaced_stream, build_worker
-from tests.audit.test_scenarios import run_scenario
 from tests.integration.conftest import start_probe  # noqa: F401
-from tests.integration.probe import IDLE_TIMEOUT_SECONDS
-from tests.integration.test_floods import FLOOD_GROUP, send_delayed_request, verify_service_during_flood
+from tests.support.audit.scenarios import build_checker, build_replaced_stream, build_worker, run_scenario
+from tests.support.integration.floods import FLOOD_GROUP, send_delayed_request, verify_service_during_flood
+from tests.support.integration.probe import IDLE_TIMEOUT_SECONDS
 
 
 @pytest.mark.xfail(

@@ -8,9 +8,9 @@ from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.network.certificates import CertificateInstaller
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
-from tests.certificates import create_certificates
 from tests.known_issues.setup_checks import check_setup
-from tests.unit.network.test_certificates import renew_certificate
+from tests.support.certificates import create_certificates
+from tests.support.unit.routers import renew_certificate
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="runbook-2: without tls_ca_file, no authority is known")

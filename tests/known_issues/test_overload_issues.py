@@ -3,10 +3,10 @@
 import pytest
 
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.journal_cluster import JournalCluster
-from tests.simulation.memory_storage import MemoryDisk
-from tests.simulation.test_overload_recovery import assert_recovery, congest_routers
-from tests.unit.cluster.test_congestion import PEER_IDS, Receiver
+from tests.simulation.journal.cluster import JournalCluster
+from tests.support.simulation.memory_storage import MemoryDisk
+from tests.support.simulation.router_scenarios import assert_recovery, congest_routers
+from tests.support.unit.routers import PEER_IDS, Receiver
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 

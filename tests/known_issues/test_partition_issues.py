@@ -5,20 +5,17 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
-from nobleflow.scheduling.workers import guests
+from nobleflow.scheduling.workers import unserved_models as guests
 from tests.integration.conftest import start_probe  # noqa: F401
-from tests.integration.test_revocation import fetch_failed_checks
 from tests.known_issues.setup_checks import check_setup
+from tests.simulation.cluster.attrition import drain_router
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.test_correct_workers import (
-    SIMULATED_MODEL,
-    create_cluster_with_one_old_router,
-    drain_router,
-    start_stream,
-)
-from tests.simulation.test_graceful_exits import assert_resumption
-from tests.support import wait_until
+from tests.support.integration.billing_scenarios import fetch_failed_checks
+from tests.support.simulation.router_scenarios import assert_resumption
+from tests.support.simulation.worker_scenarios import create_cluster_with_one_old_router, start_stream
+from tests.support.waiting import wait_until
 
 
 def list_member_routers(cluster, client):

@@ -6,19 +6,25 @@ import pytest
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.worker import MAX_SLOTS
-from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
+from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation import test_worker_trust
 from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.test_harmful_prompts import LONG_PROMPT_LENGTH, crash_back_end, replace_long_preparations
-from tests.simulation.test_invalid_output import settle_stream
-from tests.simulation.test_stream_progress import ATTRACTIVE_PROFILE
+from tests.support.simulation.worker_scenarios import (
+    ATTRACTIVE_PROFILE,
+    LONG_PROMPT_LENGTH,
+    ServeNoStream,
+    count_prompts,
+    crash_back_end,
+    replace_long_preparations,
+    settle_stream,
+)
+from tests.support.simulation.worker_scenarios import create_cluster as create_worker_trust_cluster
 
 
 @pytest.fixture(autouse=True)
 def disable_rebalancing(monkeypatch):
-    monkeypatch.setattr("nobleflow.router.core.REBALANCE_INTERVAL_SECONDS", inf)
+    monkeypatch.setattr("nobleflow.router.core.router_core.REBALANCE_INTERVAL_SECONDS", inf)
 
 
 def start_stream_beside_liars(trait, liar_count):
@@ -52,12 +58,12 @@ def test_open_8_false_refusals_do_not_fail_a_valid_prompt_while_a_correct_worker
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-19: each process grants its own allowance")
 def test_open_19_worker_that_serves_no_stream_gets_its_starting_allowance_of_prompts_once():
     with check_setup():
-        cluster = test_worker_trust.create_cluster(15, standby_slot_count=MAX_SLOTS)
+        cluster = create_worker_trust_cluster(15, standby_slot_count=MAX_SLOTS)
         collector = cluster.workers[0]
         for router in cluster.routers:
             collector.router_urls = [router.url]
-            collector.restart([test_worker_trust.ServeNoStream()])
-            test_worker_trust.count_prompts(cluster, 15, 0.8, router=router, answer_length=10, prompt_length=3000)
+            collector.restart([ServeNoStream()])
+            count_prompts(cluster, 15, 0.8, router=router, answer_length=10, prompt_length=3000)
 
     assert len(collector.list_jobs()) <= DEFAULT_MAX_SLOTS / 2
 

@@ -8,7 +8,7 @@ from bench_fastpath import Endpoint, EventParser, ResponseSocket, TokenLog
 from nobleflow.bench.load.connection_pool import ConnectionPool
 from nobleflow.bench.load.event_stream import EventStreamParser
 from nobleflow.bench.load.reactor import Reactor
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 HOST = "127.0.0.1"
 LAST_CHUNK = b"0\r\n\r\n"

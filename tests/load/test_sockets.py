@@ -13,8 +13,8 @@ from bench_fastpath import Endpoint, EventParser, NetworkPath, ResponseSocket, T
 from nobleflow.bench.load.reactor import Reactor
 from nobleflow.bench.load.worker_network import WorkerNetwork
 from nobleflow.network.tls import create_server_context
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 
 HOST = "127.0.0.1"
 UPGRADE_REQUEST = (

@@ -8,7 +8,7 @@ import pytest
 from bench_fastpath import Endpoint, EventParser, Poller, ResponseSocket, TlsContext, TokenLog
 
 from nobleflow.network.tls import create_server_context
-from tests.certificates import create_certificates
+from tests.support.certificates import create_certificates
 
 HOST = "127.0.0.1"
 REQUEST, RESPONSE = b"request" * 3000, b"response"

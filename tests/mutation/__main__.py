@@ -16,8 +16,8 @@ from tests.mutation.mutants import PACKAGE_DIRECTORY, load_mutants
 
 REPOSITORY_DIRECTORY = PACKAGE_DIRECTORY.parents[1]
 SIMULATION_TESTS = sorted(
-    (REPOSITORY_DIRECTORY / "tests" / "simulation").glob("test_*.py"),
-    key=lambda path: ("random_cluster" not in path.name, "journal" in path.name, path.name),
+    (REPOSITORY_DIRECTORY / "tests" / "simulation").glob("*/test_*.py"),
+    key=lambda path: ("random_cluster" not in path.name, path.parent.name == "journal", path.name),
 )
 """Those that find most defects come first."""
 IGNORED_TESTS = ["tests/unit/bench", "tests/unit/checker", "tests/unit/client", "tests/unit/test_repository.py"]

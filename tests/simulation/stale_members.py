@@ -2,13 +2,13 @@
 
 from functools import partial
 
-from nobleflow.journal.catalog import Catalog, encode_catalog
+from nobleflow.journal.storage.catalog import Catalog, encode_catalog
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import RevokeSegment
-from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.test_router_loss_scenarios import assert_progress, start_stream
+from tests.support.simulation.router_scenarios import assert_progress, start_stream
 
 
 def get_phase(router, client):

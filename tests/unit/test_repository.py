@@ -12,7 +12,8 @@ SANS_IO_MODULE_PATTERN = re.compile(
 )
 IO_MODULES = {"asyncio", "os", "socket", "ssl", "subprocess", "threading", "time"}
 STATE_MACHINE_MODULES = [
-    *(f"streams/{name}" for name in ("leader", "caller", "subscriptions", "writer", "view")),
+    *(f"streams/leader/{name}" for name in ("stream_leader", "subscriptions", "writer", "view")),
+    "streams/billing/caller",
     *(f"scheduling/handoff/{name}" for name in ("state_machine", "candidates", "standby", "attempts", "job_proxy")),
     *(f"scheduling/slots/{name}" for name in ("allocator", "directory", "pool")),
 ]
@@ -83,9 +84,15 @@ def test_parts_of_the_stream_state_machine_assign_only_their_own_fields() -> Non
         for name in STATE_MACHINE_MODULES
         for node in ast.walk(ast.parse((SOURCE_DIRECTORY / f"nobleflow/{name}.py").read_text()))
         if isinstance(node, ast.Attribute) and not isinstance(node.ctx, ast.Load)
-        if ast.unparse(node.value) not in ("self", "update", *(("row", "self.row") if name == "streams/writer" else ()))
+        if ast.unparse(node.value)
+        not in ("self", "update", *(("row", "self.row") if name == "streams/leader/writer" else ()))
     ]
     assert assignments == []
+
+
+def test_no_test_module_is_imported() -> None:
+    pattern = re.compile(r"^ *(?:from|import) tests\.\S*(?:\.| import )test_.*", re.MULTILINE)
+    assert [line for path in REPOSITORY.glob("tests/**/*.py") for line in pattern.findall(path.read_text())] == []
 
 
 def test_relative_links_name_existing_files_and_headings() -> None:

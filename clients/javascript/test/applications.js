@@ -1,5 +1,5 @@
 // Popular OpenAI clients, used as their manuals show. All given readers run at once, and each part of an answer is
-// printed as a JSON line. Mirrors tests/integration/applications.py.
+// printed as a JSON line. Mirrors tests/support/integration/applications.py.
 
 import { createFetch } from "nobleflow/fetch";
 import OpenAI from "openai";

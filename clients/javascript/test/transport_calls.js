@@ -1,4 +1,4 @@
-// Makes calls of the OpenAI SDK through our fetch, one after the other. Mirrors tests/transport_calls.py.
+// Makes calls of the OpenAI SDK through our fetch, one after the other. Mirrors tests/support/transport_calls.py.
 
 import { createFetch } from "nobleflow/fetch";
 import OpenAI from "openai";

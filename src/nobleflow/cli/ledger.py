@@ -27,12 +27,12 @@ from nobleflow.cli.common import (
 from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.ledger.client import LEDGER_SERVICE
-from nobleflow.ledger.postgres import PostgresStorage
-from nobleflow.ledger.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
-from nobleflow.ledger.service import serve_ledger
-from nobleflow.ledger.sqlite import SqliteStorage
-from nobleflow.ledger.storage import LedgerStorage
-from nobleflow.ledger.writer_process import WriterProcess, start_writer_processes
+from nobleflow.ledger.service.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
+from nobleflow.ledger.service.server import serve_ledger
+from nobleflow.ledger.service.writer_process import WriterProcess, start_writer_processes
+from nobleflow.ledger.storage.interface import LedgerStorage
+from nobleflow.ledger.storage.postgres import PostgresStorage
+from nobleflow.ledger.storage.sqlite import SqliteStorage
 from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.addresses import format_address
 from nobleflow.network.certificates import CertificateInstaller, accept_initial_files, watch_certificates

@@ -20,8 +20,8 @@ from nobleflow.router.config_sources import (
     list_settings,
     load_config,
 )
-from nobleflow.router.security import load_security
-from nobleflow.router.vocabulary_files import read_model_vocabulary
+from nobleflow.router.runtime.security import load_security
+from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 
 app = typer.Typer()
 config_app = typer.Typer(no_args_is_help=True, help="Print or validate a router's configuration file.")
@@ -36,7 +36,7 @@ def start_router(config: Path | None, **options: list[str] | str | bool | None) 
         name: value if isinstance(value, list) else [str(value)] for name, value in options.items() if value is not None
     }
     settings = load_config(config, os.environ, flags)
-    from nobleflow.router.startup import run_router
+    from nobleflow.router.runtime.startup import run_router
 
     raise typer.Exit(run_router(settings))
 
@@ -46,7 +46,7 @@ def compile_data_plane() -> None:
     """Compile the routers' data plane into $XDG_CACHE_HOME/nobleflow, so that their first start does not have to."""
     from nobleflow.dataplane.kernels.cache import write_errors
 
-    importlib.import_module("nobleflow.router.process")
+    importlib.import_module("nobleflow.router.runtime.process")
     if write_errors:
         raise ConfigError(f"set XDG_CACHE_HOME to a directory in which compiled code can be cached: {write_errors[0]}")
 

@@ -154,7 +154,7 @@ class Membership(MemberView):
         self._set_alive(self._table.list_silent_ids(since=now - timeout_seconds), False)
         if now >= self._next_probe_time:
             self._next_probe_time = now + PROBE_INTERVAL_SECONDS
-            self._review_members(now)
+            self._check_members(now)
             self._probe_addresses()
             self._probe_forgotten_address()
         topology = self._get_topology()
@@ -186,7 +186,7 @@ class Membership(MemberView):
         self._table.renew_own_heartbeat(self._own_load, now)
         return self._table.build_heartbeats(now, process_ids)
 
-    def _review_members(self, now: float) -> None:
+    def _check_members(self, now: float) -> None:
         if (expired_ids := self._table.list_silent_ids(since=now - self._retention_seconds)) and self._can_forget():
             self._forget_members(expired_ids)
         topology, retired_ids = self._get_topology(), self._table.list_retired_ids()

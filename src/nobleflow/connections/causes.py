@@ -20,13 +20,13 @@ _IPV6_NETWORK_BYTES = 8
 
 
 @define_row
-class CauseRow(TableRow):
+class SenderRow(TableRow):
     repaid_at: float
     connection_count: int
 
 
 @compile_helper
-def charge_cause(cause: CauseRow, cpu_seconds: float, now: float) -> bool:
+def charge_cause(cause: SenderRow, cpu_seconds: float, now: float) -> bool:
     """Return whether the debt has reached its limit."""
     repaid_at, latest_time = max(cause.repaid_at, now) + cpu_seconds / CPU_SHARE, now + MAX_DEBT_SECONDS / CPU_SHARE
     cause.repaid_at = min(repaid_at, latest_time)
@@ -34,7 +34,7 @@ def charge_cause(cause: CauseRow, cpu_seconds: float, now: float) -> bool:
 
 
 @compile_helper
-def is_over_share(cause: CauseRow, now: float) -> bool:
+def is_over_share(cause: SenderRow, now: float) -> bool:
     return cause.repaid_at > now + BURST_SECONDS / CPU_SHARE
 
 
@@ -46,12 +46,12 @@ def build_source_name(host: str) -> str:
     return f"source {host}"
 
 
-class CauseTable:
+class CpuUsageBySender:
     def __init__(self) -> None:
-        self.table: Table[CauseRow, str] = Table(CauseRow, Random())
-        self._rows: dict[str, CauseRow] = {}
+        self.table: Table[SenderRow, str] = Table(SenderRow, Random())
+        self._rows: dict[str, SenderRow] = {}
 
-    def acquire_cause(self, name: str) -> CauseRow:
+    def acquire_cause(self, name: str) -> SenderRow:
         """The caller decrements `connection_count` to release it."""
         if (cause := self._rows.get(name)) is None:
             cause = self._rows[name] = self.table.allocate_row(name)

@@ -12,7 +12,7 @@ from os import strerror
 from select import EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP
 from typing import Any, Protocol
 
-from nobleflow.connections.causes import CauseTable
+from nobleflow.connections.causes import CpuUsageBySender
 from nobleflow.connections.foreign_calls import EPOLL_CTL_ADD, EPOLL_CTL_DEL, EPOLL_CTL_MOD, free_session, update_epoll
 from nobleflow.connections.loops import ConnectionRow
 from nobleflow.dataplane.message_queue import MessageQueue
@@ -50,7 +50,7 @@ class ConnectionProtocol(Protocol):
 
 class ConnectionOwner(Protocol):
     rows: "Table[ConnectionRow, Connection]"
-    causes: CauseTable
+    causes: CpuUsageBySender
     write_queue: MessageQueue
     batch_epoll_fd: int
     urgent_epoll_fd: int

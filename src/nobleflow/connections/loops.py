@@ -10,7 +10,7 @@ from select import EPOLLIN
 
 import numpy as np
 
-from nobleflow.connections.causes import CauseRow, charge_cause, is_over_share
+from nobleflow.connections.causes import SenderRow, charge_cause, is_over_share
 from nobleflow.connections.foreign_calls import (
     MAX_RECORD_BYTES,
     EpollEvent,
@@ -79,7 +79,7 @@ def _append_event(events: Integers, count: int, kind: int, handle: int, start: i
 
 @compile_kernel
 def poll_connections(
-    epoll_fd: int, ready: Sequence[EpollEvent], rows: Sequence[ConnectionRow], causes: Sequence[CauseRow], now: float
+    epoll_fd: int, ready: Sequence[EpollEvent], rows: Sequence[ConnectionRow], causes: Sequence[SenderRow], now: float
 ) -> tuple[Integers, Integers]:
     """Return the handles of the readable workers that are within their share, and the others' handles and masks."""
     ready_count = poll_events(epoll_fd, ready)
@@ -130,7 +130,7 @@ def _extract_reports(events: Integers, data: Bytes, rows: Sequence[ConnectionRow
 def read_connections(
     handles: Integers,
     rows: Sequence[ConnectionRow],
-    causes: Sequence[CauseRow],
+    causes: Sequence[SenderRow],
     input_bio: int,
     output_bio: int,
     input_buffer: Bytes,

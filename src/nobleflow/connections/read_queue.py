@@ -5,7 +5,7 @@ from heapq import heappop, heappush, heapreplace
 from itertools import count, takewhile
 from typing import Generic, TypeVar
 
-from nobleflow.connections.causes import CauseRow
+from nobleflow.connections.causes import SenderRow
 
 Item = TypeVar("Item")
 
@@ -22,7 +22,7 @@ class ReadQueue(Generic[Item]):
         self._queued_times: dict[Item, float] = {}
         self._items: dict[int, list[tuple[float, int, Item]]] = {}
         """A heap for each cause's handle. Removed items stay until they are reached."""
-        self._causes: list[tuple[float, int, CauseRow]] = []
+        self._causes: list[tuple[float, int, SenderRow]] = []
         """A heap by `repaid_at`, which may have grown since."""
 
     def __len__(self) -> int:
@@ -31,7 +31,7 @@ class ReadQueue(Generic[Item]):
     def __contains__(self, item: Item) -> bool:
         return item in self._queued_times
 
-    def add_item(self, item: Item, cause: CauseRow, rank: float, now: float) -> None:
+    def add_item(self, item: Item, cause: SenderRow, rank: float, now: float) -> None:
         if item in self._queued_times:
             return
         self._queued_times[item] = now

@@ -14,7 +14,7 @@ import numpy as np
 
 from nobleflow.connections import loops
 from nobleflow.connections.batch_budget import BatchBudget
-from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
+from nobleflow.connections.causes import CpuUsageBySender, build_source_name, charge_cause, is_over_share
 from nobleflow.connections.connection import Connection, ConnectionProtocol
 from nobleflow.connections.eviction import select_evicted_connections
 from nobleflow.connections.foreign_calls import (
@@ -69,7 +69,7 @@ class ConnectionTable:
     def __init__(self, budget: BatchBudget, worker_input: WorkerInput | None = None) -> None:
         """With `worker_input`, a close is always read at once, and a new connection is urgent."""
         self.rows: Table[ConnectionRow, Connection] = Table(ConnectionRow, Random())
-        self.causes = CauseTable()
+        self.causes = CpuUsageBySender()
         self.write_queue = MessageQueue(self._request_flush)
         self.is_for_workers = worker_input is not None
         self.tls_context: TlsContext | None = None

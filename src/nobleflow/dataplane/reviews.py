@@ -43,7 +43,7 @@ def _measure_decode_step(worker: WorkerRow, token_count: int, now: float) -> flo
 
 
 @compile_kernel
-def review_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at: float, now: float) -> Any:
+def check_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at: float, now: float) -> Any:
     """Return the events. Every frame that arrived before `read_at` has been parsed."""
     token_counts = np.full(len(workers), -1, np.int64)
     for job in jobs:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Hashable
 
-from nobleflow.journal.health import RunningClock
+from nobleflow.journal.consensus.health import RunningClock
 from nobleflow.journal.rate_limit import RateLimit
 from nobleflow.protocol.clock import Clock
 

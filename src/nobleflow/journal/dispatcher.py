@@ -3,15 +3,21 @@
 import logging
 from functools import partial
 
-from nobleflow.journal.abandonment import AbandonmentCheck, is_from_new_disk
-from nobleflow.journal.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
-from nobleflow.journal.archive_store import ArchiveStore
-from nobleflow.journal.context import Context
-from nobleflow.journal.heartbeats import QuietHeartbeats
-from nobleflow.journal.horizons import HorizonCheck
-from nobleflow.journal.inventory import InventoryExchange
-from nobleflow.journal.item_erasure import ItemEraser
-from nobleflow.journal.locator import SegmentLocator
+from nobleflow.journal.archive.anti_entropy import MARKER_INTERVAL_SECONDS, AntiEntropy
+from nobleflow.journal.archive.store import ArchiveStore
+from nobleflow.journal.consensus.abandonment import AbandonmentCheck, is_from_new_disk
+from nobleflow.journal.consensus.context import Context
+from nobleflow.journal.consensus.heartbeats import QuietHeartbeats
+from nobleflow.journal.consensus.locator import SegmentLocator
+from nobleflow.journal.consensus.replica import Replica
+from nobleflow.journal.consensus.replica_set import ReplicaSet
+from nobleflow.journal.consensus.snapshot_transfer import SnapshotReceiver, SnapshotSender
+from nobleflow.journal.consensus.terms import is_forced_term
+from nobleflow.journal.consensus.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
+from nobleflow.journal.deletion.horizons import HorizonCheck
+from nobleflow.journal.deletion.inventory import InventoryExchange
+from nobleflow.journal.deletion.item_erasure import ItemEraser
+from nobleflow.journal.deletion.tombstones import build_ranges
 from nobleflow.journal.messages import (
     Append,
     ConfigurationNotice,
@@ -33,12 +39,6 @@ from nobleflow.journal.messages import (
     SnapshotRequest,
     TermQuery,
 )
-from nobleflow.journal.replica import Replica
-from nobleflow.journal.replica_set import ReplicaSet
-from nobleflow.journal.snapshot_transfer import SnapshotReceiver, SnapshotSender
-from nobleflow.journal.terms import is_forced_term
-from nobleflow.journal.tombstones import build_ranges
-from nobleflow.journal.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MAX_STUCK_SEGMENT_QUERIES = 16

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from nobleflow.journal.health import RunningClock
+from nobleflow.journal.consensus.health import RunningClock
 
 
 class RateLimit:

@@ -1,13 +1,13 @@
 """Reads the disk, and decides which of its logs belong to segments that are still open here."""
 
-from nobleflow.journal.catalog import CATALOG_NAME, Catalog, decode_catalog
-from nobleflow.journal.health import MonitoredStorage
-from nobleflow.journal.records import STATE_RECORD_KIND, Record
-from nobleflow.journal.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
-from nobleflow.journal.snapshot import SNAPSHOT_SUFFIX, Snapshot, decode_snapshot
-from nobleflow.journal.terms import get_first_term
-from nobleflow.journal.voter_configuration import list_holders
-from nobleflow.journal.write_ahead_log import WriteAheadLog
+from nobleflow.journal.consensus.health import MonitoredStorage
+from nobleflow.journal.consensus.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
+from nobleflow.journal.consensus.terms import get_first_term
+from nobleflow.journal.consensus.voter_configuration import list_holders
+from nobleflow.journal.storage.catalog import CATALOG_NAME, Catalog, decode_catalog
+from nobleflow.journal.storage.records import STATE_RECORD_KIND, Record
+from nobleflow.journal.storage.snapshot import SNAPSHOT_SUFFIX, Snapshot, decode_snapshot
+from nobleflow.journal.storage.write_ahead_log import WriteAheadLog
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 

@@ -13,7 +13,7 @@ from nobleflow.network.tls import require_tls_outside_loopback
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER
-from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core.config import CoreConfig
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 PositiveCount = Annotated[int, Meta(ge=1)]

@@ -14,9 +14,7 @@ from nobleflow.scheduling.messages import (
     StopJob,
 )
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
-from nobleflow.streams.ended_streams import EndedStreams, build_not_found, is_deletion, is_internal_query
-from nobleflow.streams.leader import StreamLeader
-from nobleflow.streams.link_delays import LinkDelays
+from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
     DelayEcho,
@@ -27,7 +25,9 @@ from nobleflow.streams.messages import (
     Subscribe,
     Unsubscribe,
 )
-from nobleflow.streams.segments import SegmentTable
+from nobleflow.streams.readers.ended_streams import EndedStreams, build_not_found, is_deletion, is_internal_query
+from nobleflow.streams.readers.link_delays import LinkDelays
+from nobleflow.streams.segments.table import SegmentTable
 
 _ANY_EPOCH = 1 << 31
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, field
 
-from nobleflow.streams.stalls import measure_first_token
+from nobleflow.streams.leader.stalls import measure_first_token
 
 if TYPE_CHECKING:
     from nobleflow.streams.state import StreamState

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
+from nobleflow.streams.leader.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.old_requests import convert_old_request
 from nobleflow.streams.records import (
     Accept,
@@ -27,7 +28,6 @@ from nobleflow.streams.records import (
     Unread,
     decode_records,
 )
-from nobleflow.streams.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
 Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | End
@@ -82,8 +82,8 @@ class StreamState:
         "history",
         "info",
         "is_acknowledged",
-        "is_buffered",
         "is_closed_by_caller",
+        "is_non_streaming",
         "is_payee_revoked",
         "is_undelivered",
         "lacks_receipt",
@@ -104,7 +104,7 @@ class StreamState:
         self.is_acknowledged = self.is_closed_by_caller = self._is_resumed = False
         self.lacks_receipt = self.is_undelivered = False
         """As in the last UNREAD, and in END."""
-        self.is_buffered = opening.request.is_buffered
+        self.is_non_streaming = opening.request.is_non_streaming
         self._unread_at: tuple[int, int] | None = None
         """The epoch and the token count at the last UNREAD."""
         self.unread_seconds = 0.0
@@ -135,7 +135,7 @@ class StreamState:
     def awaits_acknowledgement(self) -> bool:
         """Journal format 1 has no ACKNOWLEDGE, so a token also counts as one for a background stream."""
         request = self.opening.request
-        return not self.is_acknowledged and (self.is_buffered or (request.is_background and not self.token_count))
+        return not self.is_acknowledged and (self.is_non_streaming or (request.is_background and not self.token_count))
 
     def set_listener(self, listener: StreamListener | None) -> None:
         self.listener = listener
@@ -221,7 +221,7 @@ class StreamState:
         elif type(record) is Resume:
             self._is_resumed = True
         elif type(record) is Buffer:
-            self.is_buffered = True
+            self.is_non_streaming = True
         else:
             self.is_acknowledged = True
 

@@ -44,9 +44,9 @@ class PreparationTracker:
 
     def _schedule_review(self) -> None:
         if self._timer is None:
-            self._timer = self._timers.call_later(PREPARING_INTERVAL_SECONDS, self._review_jobs)
+            self._timer = self._timers.call_later(PREPARING_INTERVAL_SECONDS, self._check_jobs)
 
-    def _review_jobs(self) -> None:
+    def _check_jobs(self) -> None:
         """Nothing is sent for an unresponsive back end, so the router tries other workers and records a timeout."""
         self._timer, now = None, self._clock.monotonic()
         for job in list(filter(self._is_preparing_job, self._deadlines)):

@@ -92,9 +92,9 @@ class SpareKeeper:
 
     def _schedule_review(self) -> None:
         delay_seconds = SPARE_INTERVAL_SECONDS * self._random.uniform(0.4, 1)
-        self._timer = self._timers.call_later(delay_seconds, self._review_spare)
+        self._timer = self._timers.call_later(delay_seconds, self._check_spare)
 
-    def _review_spare(self) -> None:
+    def _check_spare(self) -> None:
         self._schedule_review()
         if self._spare and self._spare.is_open:
             self._spare.renew()

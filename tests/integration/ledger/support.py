@@ -14,12 +14,12 @@ from typing import Any
 import asyncpg
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
-from nobleflow.ledger.postgres import PostgresStorage
-from nobleflow.ledger.postgres_mirror import repeat_in_mirror
-from nobleflow.ledger.retention import RetentionPolicy
-from nobleflow.ledger.service import serve_ledger
-from nobleflow.ledger.sqlite import DATABASE_FILE_NAME, FILE_NAMES, SqliteStorage
-from nobleflow.ledger.storage import LedgerStorage, read_migrations
+from nobleflow.ledger.service.retention import RetentionPolicy
+from nobleflow.ledger.service.server import serve_ledger
+from nobleflow.ledger.storage.interface import LedgerStorage, read_migrations
+from nobleflow.ledger.storage.postgres import PostgresStorage
+from nobleflow.ledger.storage.postgres_mirror import repeat_in_mirror
+from nobleflow.ledger.storage.sqlite import DATABASE_FILE_NAME, FILE_NAMES, SqliteStorage
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id

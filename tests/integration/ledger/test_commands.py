@@ -10,15 +10,14 @@ import pytest
 
 from nobleflow.ledger.client import LEDGER_SERVICE
 from nobleflow.ledger.node.binaries import find_postgres_directory
-from nobleflow.ledger.service import serve_ledger
-from nobleflow.ledger.sqlite import DATABASE_FILE_NAME
-from nobleflow.ledger.transfer_rules import create_wallets
+from nobleflow.ledger.service.server import serve_ledger
+from nobleflow.ledger.storage.sqlite import DATABASE_FILE_NAME
+from nobleflow.ledger.wallets.transfer_rules import create_wallets
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import verify_api_key, verify_worker_credential
 from nobleflow.protocol.ledger import Audit, ListRevocations, Settle
-from tests.certificates import create_certificates
 from tests.integration.ledger.support import (
     LINK_OPTIONS,
     Client,
@@ -27,6 +26,7 @@ from tests.integration.ledger.support import (
     create_segment_id,
     run_ledger,
 )
+from tests.support.certificates import create_certificates
 
 
 @pytest.fixture

@@ -11,16 +11,16 @@ import pytest
 from benchmarks.ledger_throughput import require_standbys, run_standby
 from benchmarks.page_faults.sweep import run_trials
 from benchmarks.page_faults.targets import SERVER_PARAMETERS, SKIP_TRANSACTION_IDS
-from nobleflow.ledger import comparison, postgres_commit_log, postgres_partitions
-from nobleflow.ledger.postgres_connections import translate_errors
-from nobleflow.ledger.retention import delete_expired_partitions, expire_partitions
+from nobleflow.ledger.service.retention import delete_expired_partitions, expire_partitions
 from nobleflow.ledger.state import StateKeys
-from nobleflow.ledger.storage import DamageError
+from nobleflow.ledger.storage import comparison, postgres_commit_log, postgres_partitions
+from nobleflow.ledger.storage.interface import DamageError
+from nobleflow.ledger.storage.postgres_connections import translate_errors
 from nobleflow.protocol.identifiers import decode_receipt
 from nobleflow.protocol.ledger import Audit, Deposit, ListRevocations, ListTransfers, RevokeKey, Settle
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import Database, build_reserve, run_ledger
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 PAGE_BYTES, DAY_SECONDS = 8192, 86400
 WALLET_IDS = [f"wallet-{index}" for index in range(500)]

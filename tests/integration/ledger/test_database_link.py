@@ -7,9 +7,9 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from nobleflow.ledger.postgres import PostgresStorage
 from nobleflow.ledger.state import StateKeys
-from nobleflow.ledger.storage import StorageUnavailableError
+from nobleflow.ledger.storage.interface import StorageUnavailableError
+from nobleflow.ledger.storage.postgres import PostgresStorage
 
 
 @contextlib.asynccontextmanager

@@ -14,12 +14,12 @@ import msgspec
 import psutil
 import pytest
 
-from nobleflow.ledger import writer_process
-from nobleflow.ledger.batch_writer import BatchWriter
 from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.ledger.service import writer_process
+from nobleflow.ledger.service.batch_writer import BatchWriter
+from nobleflow.ledger.service.writer_process import WRITER_PROCESS_COUNT
 from nobleflow.ledger.state import StateKeys
-from nobleflow.ledger.storage import Query, StorageUnavailableError
-from nobleflow.ledger.writer_process import WRITER_PROCESS_COUNT
+from nobleflow.ledger.storage.interface import Query, StorageUnavailableError
 from nobleflow.localcluster.process_tree import has_exited
 from nobleflow.network.link import LinkOptions, serve_links
 from nobleflow.network.secrets_file import write_secrets
@@ -54,7 +54,7 @@ from tests.integration.ledger.support import (
     run_ledger,
     run_service,
 )
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 WAITING_FOR_STANDBY = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 

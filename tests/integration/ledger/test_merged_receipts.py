@@ -8,16 +8,16 @@ from random import Random
 import asyncpg
 import pytest
 
-from nobleflow.ledger import postgres_partitions
-from nobleflow.ledger.retention import delete_expired_partitions, expire_partitions
 from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.service.retention import delete_expired_partitions, expire_partitions
 from nobleflow.ledger.state import LedgerState, get_partition_time
-from nobleflow.ledger.storage import read_migrations
+from nobleflow.ledger.storage import postgres_partitions
+from nobleflow.ledger.storage.interface import read_migrations
 from nobleflow.protocol.ledger import Audit, CreateWallets, ListReceipts, Settle
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER, Database, build_reserve, run_ledger
-from tests.integration.ledger.test_storage import DAY_SECONDS, generate_operations, read_exported_receipts
-from tests.support import wait_until
+from tests.support.integration.ledger_scenarios import DAY_SECONDS, generate_operations, read_exported_receipts
+from tests.support.waiting import wait_until
 
 COUNT_TABLES = "SELECT count(*) FROM pg_inherits WHERE inhparent = 'receipts'::regclass"
 

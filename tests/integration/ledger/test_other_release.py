@@ -15,7 +15,7 @@ from nobleflow.protocol.ledger import (
     SettleResult,
 )
 from tests.integration.ledger.support import LINK_OPTIONS, Client, build_reserve, create_segment_id
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 
 class ScriptedService:

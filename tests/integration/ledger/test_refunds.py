@@ -8,8 +8,8 @@ from random import Random
 
 import pytest
 
-from nobleflow.ledger.retention import delete_expired_partitions
 from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.service.retention import delete_expired_partitions
 from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.protocol.ledger import (
     Audit,

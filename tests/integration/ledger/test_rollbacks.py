@@ -2,24 +2,9 @@
 
 import pytest
 
-from nobleflow.ledger.node.binaries import find_postgres_directory
-from nobleflow.ledger.sqlite import DATABASE_FILE_NAME
-from nobleflow.localcluster.system import run_program
 from nobleflow.protocol.ledger import Deposit, GetWallets, Refund, SetConcurrencyLimit, Settle, WithdrawEarnings
-from tests.integration.ledger.support import LINK_OPTIONS, Client, Database, build_reserve, run_ledger, run_service
-
-
-async def copy_database(database):
-    """Copy it while its service runs."""
-    if database.dsn is None:
-        (directory := database.directory / "backup").mkdir()
-        await database.run_sql(f"VACUUM INTO '{directory / DATABASE_FILE_NAME}'")
-        return Database(directory)
-    await database.run_sql(f"CREATE DATABASE {database.dsn.rpartition('/')[2]}_backup")
-    dsn, dump_file = f"{database.dsn}_backup", database.directory / "ledger.dump"
-    await run_program(find_postgres_directory() / "pg_dump", "--format=custom", f"--file={dump_file}", database.dsn)
-    await run_program(find_postgres_directory() / "pg_restore", f"--dbname={dsn}", dump_file)
-    return Database(database.directory, dsn)
+from tests.integration.ledger.support import LINK_OPTIONS, Client, build_reserve, run_ledger, run_service
+from tests.support.integration.ledger_scenarios import copy_database
 
 
 @pytest.mark.parametrize(

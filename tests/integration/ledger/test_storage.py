@@ -2,7 +2,6 @@
 
 import asyncio
 import gzip
-import json
 import time
 from collections import Counter
 from datetime import UTC, datetime
@@ -11,88 +10,30 @@ from types import SimpleNamespace
 
 import pytest
 
-from nobleflow.ledger import retention, sqlite, storage
-from nobleflow.ledger.retention import RetentionPolicy, delete_expired_partitions, expire_partitions
 from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.service import retention
+from nobleflow.ledger.service.retention import RetentionPolicy, delete_expired_partitions, expire_partitions
 from nobleflow.ledger.state import LedgerState
+from nobleflow.ledger.storage import interface as storage
+from nobleflow.ledger.storage import sqlite
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
     MAX_CONFIGURATION_BYTES,
     Audit,
     CreateWallets,
-    Deposit,
-    FindIdempotencyKey,
-    GetReceipts,
-    GetWallets,
-    GetWorkerAccounts,
     ListReceipts,
     RecordDeletion,
     RecordGeneration,
-    Refund,
-    RefundReceipt,
-    ReissueCredential,
-    ReleaseSegment,
-    RevokeKey,
     RevokeSegment,
-    RevokeWorker,
     SegmentRecord,
     SetConcurrencyLimit,
     Settle,
     WithdrawEarnings,
 )
 from tests.integration.ledger.support import build_reserve, create_segment_id, run_ledger
-from tests.support import wait_until
-
-DAY_SECONDS = 86400
-
-
-def generate_operations(random, operation_count, revoked_worker_ids=("x", "y")):
-    wallet_ids, worker_ids = ["a", "b", "c", "d"], ["x", "y"]
-    segment_ids = [create_segment_id(age_seconds=random.randrange(3600)) for _ in range(40)]
-    reserves, operations = [build_reserve()], [CreateWallets(wallet_ids[:3], 500)]
-    while len(operations) < operation_count:
-        wallet_id, receipt = random.choice(wallet_ids), random.choice(reserves[-20:]).receipt
-        reserve = build_reserve(
-            random.randint(1, 40),
-            wallet_id=wallet_id,
-            segment_id=random.choice(segment_ids),
-            key_id=f"key-{random.randrange(20)}",
-            allows_partial=random.random() < 0.3,
-            idempotency_key=random.choice([None, None, "k1", "k2"]),
-            request_hash=random.choice([b"1", b"1", b"2"]),
-            replaces_idempotency_key=random.random() < 0.5,
-        )
-        earlier = random.choice(reserves)
-        weighted_operations = [
-            (60, reserve),
-            (90, Settle(receipt, random.randint(0, 12), random.choice(worker_ids), random.randint(0, 3))),
-            (30, random.choice(operations)),
-            (10, FindIdempotencyKey(wallet_id, "k1", b"1")),
-            (5, Deposit(wallet_id, f"payment-{random.randrange(30)}", random.randint(60, 61))),
-            (2, Refund(wallet_id, f"refund-{random.randrange(30)}", random.choice([20, 21, 900]))),
-            (5, RefundReceipt(earlier.wallet_id, earlier.receipt)),
-            (
-                5,
-                WithdrawEarnings(
-                    random.choice(["payout", "clawback"]), "x", str(random.randrange(30)), random.randint(4, 5)
-                ),
-            ),
-            (1, ReissueCredential(random.choice(worker_ids), f"credential-{random.randrange(5)}")),
-            (10, Settle(receipt, 2, "x", 1, None, "cancelled", ("y", "z", "y"))),
-            (5, GetWallets(wallet_ids)),
-            (5, GetReceipts([receipt])),
-            (5, GetWorkerAccounts([*worker_ids, "z"])),
-            (2, SetConcurrencyLimit(wallet_id, random.choice([None, 5]))),
-            (1, RevokeKey(wallet_id, reserve.key_id)),
-            (1, RevokeWorker(random.choice(revoked_worker_ids))),
-            (1, ReleaseSegment(random.choice(segment_ids))),
-        ]
-        weights, choices = zip(*weighted_operations, strict=True)
-        operations += random.choices(choices, weights)
-        if operations[-1] is reserve:
-            reserves.append(reserve)
-    return operations
+from tests.support.integration.ledger_scenarios import DAY_SECONDS, generate_operations, read_exported_receipts
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -191,10 +132,6 @@ async def open_with_expired_receipts(database, policy):
     await adapter.open()
     await expire_partitions(adapter, policy.retention_seconds, asyncio.Lock())
     return adapter
-
-
-def read_exported_receipts(directory):
-    return [json.loads(line) for path in sorted(directory.iterdir()) for line in gzip.open(path)]
 
 
 async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balances(

@@ -7,10 +7,10 @@ from random import Random
 
 import pytest
 
-from nobleflow.ledger import scans
 from nobleflow.ledger.client import LedgerError
 from nobleflow.ledger.rules import apply_operation, collect_keys
-from nobleflow.ledger.storage import Query
+from nobleflow.ledger.service import scans
+from nobleflow.ledger.storage.interface import Query
 from nobleflow.protocol.ledger import (
     Audit,
     Deposit,

@@ -10,8 +10,8 @@ import msgspec
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest, ModelConfig
 from nobleflow.protocol.worker import Stop
 from nobleflow.worker.llama_client import LlamaClient
-from tests.integration.commands import run_command
 from tests.integration.llama.gguf_files import get_token_id
+from tests.support.integration.commands import run_command
 from tests.unit.worker.llama_support import wait_for_answer
 
 MESSAGES = [{"role": "user", "content": "why do tides turn"}]

@@ -14,10 +14,10 @@ from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 from nobleflow.worker.llama_process import find_server_process
-from tests.integration.commands import run_command
 from tests.integration.llama.gguf_files import write_control_vector, write_lora_adapter, write_model
 from tests.integration.llama.servers import generate_answer
-from tests.support import wait_until
+from tests.support.integration.commands import run_command
+from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import create_back_end, get_fingerprint
 
 

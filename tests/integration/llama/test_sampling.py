@@ -12,9 +12,9 @@ from openai import AsyncOpenAI
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import Stop
 from nobleflow.worker.llama_sampling import ServerSampler, get_default_options
-from tests.integration.commands import run_command
 from tests.integration.llama.gguf_files import get_token_id, write_lora_adapter, write_model
 from tests.integration.llama.servers import MESSAGES, generate_answer
+from tests.support.integration.commands import run_command
 from tests.unit.worker.llama_support import wait_for_answer
 
 TOKEN_COUNT = 150

@@ -14,11 +14,11 @@ import time
 from pathlib import Path
 
 import aiohttp
+from tests.integration.probe import Probe
 
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.protocol.ledger import Deposit, RevokeKey, RevokeWorker, SetConcurrencyLimit
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
-from tests.integration.probe import Probe
 from tests.support import wait_until
 
 IS_FIRST_RELEASE = sys.argv[1] == "0.1.0"

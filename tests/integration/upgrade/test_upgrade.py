@@ -13,10 +13,10 @@ import pytest
 from nobleflow.localcluster import Wallet
 from nobleflow.protocol.ledger import Deposit, ListRevocations
 from tests.conftest import ClusterFactory
-from tests.integration.clocks import set_clock_offset
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
-from tests.integration.probe import Document, Probe, Stream, build_done
+from tests.support.integration.clocks import set_clock_offset
+from tests.support.integration.probe import Document, Probe, Stream, build_done
 
 
 async def repeat_request(probe: Probe, name: str, case: Document) -> None:

@@ -7,7 +7,7 @@ from nobleflow.protocol.vocabulary import pack_vocabulary
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.workloads import build_cluster, start_random_client
-from tests.simulation.memory_storage import MemoryDisk
+from tests.support.simulation.memory_storage import MemoryDisk
 
 SECONDS_BETWEEN_LOSSES = 15
 DRAIN_TIMEOUT_SECONDS = 10

@@ -3,7 +3,7 @@
 from itertools import count
 from random import Random
 
-from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.checker import PromiseChecker
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.events import EventQueue

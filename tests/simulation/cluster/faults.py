@@ -5,7 +5,7 @@ from functools import partial
 from nobleflow.streams.records import Accept, Acknowledge, End, Intent, Settled, decode_records
 from tests.simulation.cluster.behaviors import CorruptRuns, OverlapRuns
 from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
-from tests.simulation.memory_storage import MemoryDisk
+from tests.support.simulation.memory_storage import MemoryDisk
 
 
 class FaultInjector:

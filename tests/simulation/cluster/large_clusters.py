@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from nobleflow.streams import segment_allocator
+from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.liveness import LivenessMonitor
 from tests.simulation.cluster.workloads import add_small_worker, build_cluster, start_random_client

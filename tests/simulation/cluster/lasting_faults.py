@@ -4,12 +4,12 @@ from functools import partial
 from math import inf
 
 from nobleflow.protocol.identifiers import parse_receipt
-from nobleflow.router.core_config import CoreConfig
-from nobleflow.router.segment_copies import find_segment_faults, list_copy_states
-from nobleflow.streams import redundancy
+from nobleflow.router.admin.segment_copies import find_segment_faults, list_copy_states
+from nobleflow.router.core.config import CoreConfig
+from nobleflow.streams.segments import redundancy
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.workloads import build_cluster
-from tests.simulation.memory_storage import MemoryDisk
+from tests.support.simulation.memory_storage import MemoryDisk
 
 DETECTION_SECONDS = 7
 """A hung disk and then a stalled leader have been noticed by then."""

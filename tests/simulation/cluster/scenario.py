@@ -6,7 +6,7 @@ from functools import partial
 from math import inf
 from random import Random
 
-from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.attrition import run_attrition
 from tests.simulation.cluster.behaviors import draw_behavior
 from tests.simulation.cluster.client_actions import run_client_actions

@@ -9,7 +9,7 @@ from unittest.mock import patch
 from nobleflow.client.failover import DEFAULT_HEDGE_AFTER_SECONDS, DEFAULT_RETRY_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.ledger.client import LedgerClient
 from nobleflow.ledger.rules import apply_operation
-from nobleflow.ledger.service import BATCH_INTERVAL_SECONDS, _operation_decoder
+from nobleflow.ledger.service.server import BATCH_INTERVAL_SECONDS, _operation_decoder
 from nobleflow.protocol.ledger import LedgerResponse
 from tests.simulation.cluster.client_sockets import ClientTransport
 from tests.simulation.cluster.cluster import SimulatedCluster

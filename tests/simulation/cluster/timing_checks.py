@@ -5,7 +5,7 @@ from itertools import accumulate, pairwise
 from math import inf
 from typing import NamedTuple
 
-from nobleflow.streams import subscriptions
+from nobleflow.streams.leader import subscriptions
 from nobleflow.worker.simulated import BATCH_COST_RATIO
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.fault_log import ROUTERS

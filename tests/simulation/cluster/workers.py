@@ -11,7 +11,7 @@ from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.spare import SpareConnection
 from tests.simulation.cluster.events import Machine, OrderedChannel
-from tests.worker_frames import decode_worker_frame
+from tests.support.worker_frames import decode_worker_frame
 
 MAX_JITTER_SECONDS = 0.015
 

@@ -1,7 +1,7 @@
 """Random clusters and clients."""
 
 from nobleflow.protocol.identifiers import build_receipt, parse_receipt
-from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 from tests.simulation.cluster.responses import NativeResponse
 

@@ -17,7 +17,7 @@ from nobleflow.ledger.rules import apply_operation
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
 from nobleflow.protocol.streams import NewStream
-from nobleflow.router.core_config import CoreConfig
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.fleet.scenarios import build_scenario
 

@@ -1,12 +1,10 @@
 """Framing, backpressure, disconnects and limits, seen from raw sockets."""
 
 import asyncio
-import ctypes
 import json
 import re
 import socket
 import ssl
-import struct
 import time
 from pathlib import Path
 from unittest.mock import Mock
@@ -19,48 +17,17 @@ from nobleflow.api.http.liveness import WRITE_BUFFER_BYTES
 from nobleflow.client import AsyncClient, ClusterUnreachableError
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.tls import create_client_context
-from tests.certificates import create_certificates
-from tests.support import wait_until
-from tests.unit.api.fakes import API_KEY, REQUEST, Api, FakeStream, parse_events, serve_api
+from tests.support.certificates import create_certificates
+from tests.support.unit.api import (
+    build_request,
+    connect_socket,
+    drop_incoming_packets,
+    read_until_closed,
+    wait_for_reader,
+)
+from tests.support.waiting import wait_until
+from tests.unit.api.fakes import API_KEY, REQUEST, Api, parse_events, serve_api
 from tests.unit.connections.support import MemoryTlsClient
-
-SO_ATTACH_FILTER = 26
-BPF_RETURN_CONSTANT = 0x06
-
-
-def build_request(path: str = "/v1/streams", version: str = "1.1", *, omitted_byte_count: int = 0, **fields) -> bytes:
-    body = json.dumps(REQUEST | fields).encode()
-    head = f"POST {path} HTTP/{version}\r\nHost: test\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: {len(body)}"
-    return head.encode() + b"\r\n\r\n" + body[: len(body) - omitted_byte_count]
-
-
-async def connect_socket(api: Api, data: bytes = b"", receive_buffer_bytes: int = 1 << 16) -> socket.socket:
-    client_socket = socket.socket()
-    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
-    client_socket.setblocking(False)
-    await asyncio.get_running_loop().sock_connect(client_socket, ("127.0.0.1", api.port))
-    client_socket.sendall(data)
-    return client_socket
-
-
-async def read_until_closed(client_socket: socket.socket) -> bytes:
-    data = bytearray()
-    while chunk := await asyncio.get_running_loop().sock_recv(client_socket, 1 << 16):
-        data += chunk
-    return bytes(data)
-
-
-async def wait_for_reader(api: Api, stream_index: int = 0) -> FakeStream:
-    await wait_until(
-        lambda: len(api.stream_service.streams) > stream_index and api.stream_service.streams[stream_index].readers
-    )
-    return api.stream_service.streams[stream_index]
-
-
-def drop_incoming_packets(client_socket: socket.socket) -> None:
-    """Attach a filter that accepts 0 bytes of each packet, so that this socket acknowledges nothing."""
-    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN_CONSTANT, 0, 0, 0))
-    client_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(instruction)))
 
 
 async def test_http_1_0_gets_an_unchunked_body_that_ends_with_the_connection(api: Api) -> None:

@@ -11,7 +11,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from nobleflow.api.http.head_parser import MAX_HEADER_COUNT, HeadParser
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, REQUEST, Api, serve_api
 
 BODY = json.dumps(REQUEST).encode()

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from nobleflow.protocol.errors import RequestError
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import MODEL, REQUEST
 
 BODIES = {"/v1/chat/completions": REQUEST, "/v1/responses": {"model": MODEL.name, "input": "Hello"}}

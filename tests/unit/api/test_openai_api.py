@@ -9,7 +9,7 @@ import openai
 import pytest
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, PROMPT_TOKEN_COUNT, REQUEST, Api, break_connection, parse_events
 
 RESPONSE_REQUEST = {"model": MODEL.name, "input": "Hello"}

@@ -6,8 +6,8 @@ import pytest
 
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import StreamEnd
+from tests.support.unit.api import wait_for_reader
 from tests.unit.api.fakes import MODEL, REQUEST, Api, parse_events
-from tests.unit.api.test_connections import wait_for_reader
 
 LONG_TEXT = "word " * MODEL.context_tokens
 """Five bytes per token, for which the estimate is too high."""

@@ -16,8 +16,8 @@ from nobleflow.api.http.head_parser import MAX_HEAD_BYTES
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.errors import RequestError
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, OTHER_API_KEY, REQUEST, Api, serve_api
 
 SERVER_MODULES = ("nobleflow.api", "nobleflow.connections", "httptools")

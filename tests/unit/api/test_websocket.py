@@ -6,15 +6,12 @@ from random import Random
 import pytest
 
 from nobleflow.protocol.worker import Notice, encode_frame
-from tests.support import wait_until
-from tests.unit.api import test_worker_endpoint
-from tests.unit.api.test_worker_endpoint import HELLO, build_upgrade_request
-from tests.unit.websocket_frames import BINARY, CLOSE, CONTINUATION, PING, PONG, TEXT, build_websocket_frame
+from tests.support.unit.api import HELLO, build_upgrade_request
+from tests.support.waiting import wait_until
+from tests.support.websocket_frames import BINARY, CLOSE, CONTINUATION, PING, PONG, TEXT, build_websocket_frame
 
 REPORT = bytes(16)
 HELLO_FRAME = build_websocket_frame(BINARY, encode_frame(HELLO))
-
-endpoint = test_worker_endpoint.endpoint
 
 
 async def exchange_bytes(endpoint, data):

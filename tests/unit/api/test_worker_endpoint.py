@@ -1,24 +1,15 @@
 import asyncio
-import socket
-from collections.abc import AsyncIterator
-from io import BytesIO
 
 import aiohttp
 import pytest
 
 from nobleflow.api import worker_endpoint
-from nobleflow.api.worker_endpoint import WorkerEndpoint
-from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.connection import Connection
-from nobleflow.connections.table import ConnectionTable
 from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_worker_credential
-from nobleflow.protocol.revocations import UNCONFIRMED_LIST_MESSAGE, RevocationList
+from nobleflow.protocol.revocations import UNCONFIRMED_LIST_MESSAGE
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
-    PROTOCOL_VERSION,
     SPARE_FRAME,
-    WORKER_PATH,
-    Hello,
     Notice,
     Rejected,
     Stop,
@@ -26,87 +17,9 @@ from nobleflow.protocol.worker import (
     decode_router_frame,
     encode_frame,
 )
-from nobleflow.scheduling.interface import WorkerConnection
-from tests.support import wait_until
-from tests.unit.websocket_frames import BINARY, CONTINUATION, PING, PONG, TEXT, build_websocket_frame
-
-SECRETS = generate_secrets()
-HELLO = Hello(PROTOCOL_VERSION, "model", "fingerprint", 4, 1000.0, 40.0, 512, 1, [])
-
-
-def build_upgrade_request(worker_id: str) -> bytes:
-    return (
-        f"GET {WORKER_PATH} HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-        "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n"
-        f"Authorization: Bearer {sign_worker_credential(SECRETS, worker_id)}\r\n\r\n"
-    ).encode()
-
-
-class RecordingListener:
-    worker_handle = 5
-
-    def __init__(self, connection: WorkerConnection) -> None:
-        self.connection = connection
-        self.frames: list[WorkerFrame] = []
-        self.disconnect_count = 0
-
-    def receive_frame(self, frame: WorkerFrame) -> None:
-        self.frames.append(frame)
-
-    receive_report = receive_frame
-
-    def handle_disconnect(self) -> None:
-        self.disconnect_count += 1
-
-
-class Endpoint:
-    def __init__(self, port: int, session: aiohttp.ClientSession) -> None:
-        self.port = port
-        self.session = session
-        self.revocations = RevocationList(SECRETS)
-        self.revocations.confirmed_at = float("inf")
-        self.listeners: dict[str, RecordingListener] = {}
-        self.table = ConnectionTable(BatchBudget(), self)
-        self.batched_report_count = self.urgent_input_count = 0
-
-    def receive_reports(self, worker_handles, sizes, data) -> None:
-        assert set(worker_handles) == {RecordingListener.worker_handle}
-        self.batched_report_count += len(sizes)
-        self.listeners["w1"].frames += map(BytesIO(data.data).read, sizes)
-
-    def parse_reports(self) -> None:
-        pass
-
-    def handle_urgent_input(self) -> None:
-        self.urgent_input_count += 1
-
-    def attach_worker(self, worker_id: str, connection: WorkerConnection) -> RecordingListener:
-        self.listeners[worker_id] = RecordingListener(connection)
-        return self.listeners[worker_id]
-
-    async def connect(self, credential: str) -> aiohttp.ClientWebSocketResponse:
-        url = f"ws://127.0.0.1:{self.port}{WORKER_PATH}"
-        return await self.session.ws_connect(url, headers={"Authorization": f"Bearer {credential}"})
-
-    async def connect_raw(self, worker_id: str) -> asyncio.StreamWriter:
-        """Upgrade and send Hello, without a WebSocket library that would refuse to send invalid frames."""
-        reader, writer = await asyncio.open_connection("127.0.0.1", self.port)
-        writer.write(build_upgrade_request(worker_id))
-        assert b" 101 " in await reader.readuntil(b"\r\n\r\n")
-        writer.write(build_websocket_frame(BINARY, encode_frame(HELLO)))
-        await wait_until(lambda: worker_id in self.listeners)
-        return writer
-
-
-@pytest.fixture
-async def endpoint() -> AsyncIterator[Endpoint]:
-    listening_socket = socket.create_server(("127.0.0.1", 0))
-    async with aiohttp.ClientSession() as session:
-        endpoint = Endpoint(listening_socket.getsockname()[1], session)
-        server = WorkerEndpoint(secrets=SECRETS, revocations=endpoint.revocations, attach_worker=endpoint.attach_worker)
-        server.start(endpoint.table, listening_socket, max_connections=2)
-        yield endpoint
-        endpoint.table.close()
+from tests.support.unit.api import HELLO, SECRETS, Endpoint
+from tests.support.waiting import wait_until
+from tests.support.websocket_frames import BINARY, CONTINUATION, PING, PONG, TEXT, build_websocket_frame
 
 
 async def test_frames_pass_in_both_directions_under_the_id_of_the_credential(endpoint: Endpoint) -> None:

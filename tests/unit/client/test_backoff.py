@@ -9,7 +9,7 @@ from nobleflow.client import AsyncClient, NobleflowError
 from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.openai import create_async_http_client
 from nobleflow.protocol.errors import RequestError
-from tests.javascript import run_script
+from tests.support.javascript import run_script
 from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, serve_api
 
 ROUTER_COUNT = 12

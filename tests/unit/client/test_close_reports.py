@@ -3,8 +3,6 @@
 import asyncio
 import gc
 import json
-from contextlib import asynccontextmanager
-from types import SimpleNamespace
 
 import openai
 import pytest
@@ -14,53 +12,24 @@ from nobleflow.client import openai as transport
 from nobleflow.client.attempts import EventAttempt
 from nobleflow.client.close_reports import CloseReports
 from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE
-from tests.javascript import run_script
-from tests.support import wait_until
-from tests.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
+from tests.support.javascript import run_script
+from tests.support.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_calls
+from tests.support.unit.clients import (
+    CANCEL_PATH,
+    CLOSE_PATH,
+    NO_RESPONSE,
+    OPEN_STREAM,
+    REQUEST,
+    create_sdk,
+    encode_response,
+    serve_responses,
+)
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL
-from tests.unit.client.test_openai_transport import create_sdk
 
 with_both_languages = pytest.mark.parametrize("language", LANGUAGES)
 
-REQUEST = {"model": MODEL.name, "messages": [{"role": "user", "content": "Hello"}]}
-OPEN_STREAM = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Request-Id: receipt\r\n\r\n: keepalive\n\n"
 CUT_STREAM = OPEN_STREAM + b"data:"
-NO_RESPONSE = b""
-CLOSE_PATH, CANCEL_PATH = "/v1/streams/close", "/v1/streams/receipt/cancel"
-
-
-def encode_response(status):
-    return b"HTTP/1.1 %d Status\r\nConnection: close\r\nContent-Length: 0\r\n\r\n" % status
-
-
-@asynccontextmanager
-async def serve_responses(call_responses, report_responses=None):
-    """Yield a router that records requests. It repeats the last response of each list."""
-    router, writers = SimpleNamespace(calls=[], reports=[]), []
-
-    async def answer_request(reader, writer):
-        writers.append(writer)
-        try:
-            request_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
-            path, headers = request_line.split()[1], dict(line.split(": ", 1) for line in lines)
-            await reader.readexactly(int(headers.get("content-length", 0)))
-        except (asyncio.IncompleteReadError, ConnectionError):
-            return
-        requests, responses = router.calls, call_responses
-        if path in (CLOSE_PATH, CANCEL_PATH):
-            requests, responses = router.reports, report_responses or [encode_response(204)]
-        writer.write(response := responses[min(len(requests), len(responses) - 1)])
-        requests.append((path, headers.get("idempotency-key")))
-        if response not in (NO_RESPONSE, OPEN_STREAM):
-            writer.close()
-
-    async with await asyncio.start_server(answer_request, "127.0.0.1", 0) as server:
-        router.url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        try:
-            yield router
-        finally:
-            for writer in writers:
-                writer.close()
 
 
 def get_first_key(router):

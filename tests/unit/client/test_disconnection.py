@@ -26,11 +26,10 @@ from nobleflow.client import (
 )
 from nobleflow.client.openai import create_http_client
 from nobleflow.protocol.errors import RequestError
-from tests.javascript import SCRIPT_DIRECTORY, run_script
-from tests.support import wait_until
+from tests.support.javascript import SCRIPT_DIRECTORY, run_script
+from tests.support.unit.clients import create_sdk, delay_acceptance, serve_truncating_proxy
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, serve_api
-from tests.unit.client.test_openai_transport import create_sdk, serve_truncating_proxy
-from tests.unit.client.test_slow_requests import delay_acceptance
 
 FORKING_PROGRAM = """
 import os, signal, sys

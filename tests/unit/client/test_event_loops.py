@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.integration.commands import run_program
+from tests.support.integration.commands import run_program
 from tests.unit.api.fakes import API_KEY, MODEL
 
 IMPORTS = """

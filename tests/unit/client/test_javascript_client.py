@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import sign_resume_token, verify_api_key
 from nobleflow.protocol.errors import RequestError
-from tests.javascript import SCRIPT_DIRECTORY, run_script, stream_script
-from tests.support import wait_until
+from tests.support.javascript import SCRIPT_DIRECTORY, run_script, stream_script
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import (
     API_KEY,
     MODEL,

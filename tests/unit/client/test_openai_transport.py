@@ -1,52 +1,23 @@
 """The transport for the OpenAI SDK and the JavaScript fetch, against responses that are cut at chosen points."""
 
 import asyncio
-import contextlib
-import itertools
-import re
-from collections.abc import AsyncIterator
 
 import openai
 import pytest
 
-from nobleflow.client.openai import create_async_http_client, create_http_client
+from nobleflow.client.openai import create_http_client
 from nobleflow.protocol.errors import RequestError
-from tests.javascript import run_script
-from tests.support import wait_until
+from tests.support.javascript import run_script
+from tests.support.unit.clients import UNUSED_BASE_URL, create_sdk, serve_truncating_proxy
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService, serve_api
 
 TEXTS = ["The", " 潮", "", " E", "N", 'O "sequence_number":9\n\n', " E"]
-UNUSED_BASE_URL = "http://127.0.0.1:1/v1"
-
-
-def create_sdk(urls: list[str], **options: float) -> openai.AsyncOpenAI:
-    http_client = create_async_http_client(urls, **options)
-    return openai.AsyncOpenAI(api_key=API_KEY, base_url=UNUSED_BASE_URL, http_client=http_client, max_retries=0)
 
 
 async def run_javascript_readers(urls: list[str], *readers: str) -> list[dict]:
     parameters = {"urls": urls, "api_key": API_KEY, "model": MODEL.name, "resumes": True}
     return (await run_script("applications.js", readers=readers, **parameters))[1:]
-
-
-@contextlib.asynccontextmanager
-async def serve_truncating_proxy(router: Api, step_bytes: int) -> AsyncIterator[list[str]]:
-    """Yield URLs of a proxy that closes each response `step_bytes` later than the last, with a normal end of body."""
-    byte_limits = itertools.count(0, step_bytes)
-
-    async def forward_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        router_reader, router_writer = await asyncio.open_connection("127.0.0.1", router.port)
-        head = await reader.readuntil(b"\r\n\r\n")
-        body_bytes = int(head.lower().partition(b"content-length:")[2].partition(b"\r")[0] or 0)
-        head = re.sub(rb"/proxy-\d+", b"", head).replace(b"HTTP/1.1", b"HTTP/1.0").replace(b"keep-alive", b"close")
-        router_writer.write(head + await reader.readexactly(body_bytes))
-        writer.write((await router_reader.read())[: next(byte_limits)])
-        writer.close()
-        router_writer.close()
-
-    async with await asyncio.start_server(forward_request, "127.0.0.1", 0) as server:
-        # A client waits only after all of its routers have failed.
-        yield [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/proxy-{index}" for index in range(200)]
 
 
 @pytest.mark.parametrize("api", ["chat", "responses"])

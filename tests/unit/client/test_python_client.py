@@ -12,7 +12,7 @@ import pytest
 from nobleflow.client import ApiError, AsyncClient, Client, ClusterUnreachableError, Done, StreamInterruptedError
 from nobleflow.client.events import EventParser
 from nobleflow.protocol.errors import RequestError
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, REQUEST, Api, FakeStreamService, break_connection
 
 

@@ -9,20 +9,11 @@ import pytest
 from nobleflow.client import openai as transport
 from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.protocol.errors import RequestError
-from tests.support import wait_until
-from tests.transport_calls import LANGUAGES, Call, run_calls
+from tests.support.transport_calls import LANGUAGES, Call, run_calls
+from tests.support.unit.clients import delay_acceptance
+from tests.support.unit.hedging import read_in_node, read_in_python, read_with_async_sdk
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, serve_api
-from tests.unit.client.test_hedging import read_in_node, read_in_python, read_with_async_sdk
-
-
-def delay_acceptance(stream_service, delay_seconds):
-    create_stream = stream_service.create_stream
-
-    def create_delayed_stream(request, sink):
-        timer = asyncio.get_running_loop().call_later(delay_seconds, create_stream, request, sink)
-        return Mock(is_started=False, close=lambda **_: timer.cancel())
-
-    stream_service.create_stream = create_delayed_stream
 
 
 async def test_request_whose_every_attempt_needs_longer_than_the_response_timeout_succeeds(stream_service, routers):

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from nobleflow.client import openai as transport
 from nobleflow.protocol.errors import RequestError
-from tests.integration.commands import run_program
-from tests.javascript import SCRIPT_DIRECTORY
-from tests.support import wait_until
-from tests.transport_calls import LANGUAGES, Call, run_calls
+from tests.support.integration.commands import run_program
+from tests.support.javascript import SCRIPT_DIRECTORY
+from tests.support.transport_calls import LANGUAGES, Call, run_calls
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, Api, FakeStreamService, serve_api
 
 with_both_languages = pytest.mark.parametrize("language", LANGUAGES)

@@ -2,28 +2,8 @@
 
 import pytest
 
-from nobleflow.cluster.congestion import MAX_TIMEOUT_FACTOR, CongestionMonitor
-from nobleflow.protocol.identifiers import build_process_id
-
-PEER_IDS = [build_process_id(f"router{index}", 0) for index in range(4)]
-
-
-class Receiver:
-    def __init__(self):
-        self.monitor, self.now = CongestionMonitor(), 0.0
-        self.receive_frames(1)
-
-    def receive_frames(self, seconds, late_ids=(), delay_seconds=1.5, clock_rate=1.0, boot_id=1):
-        """Every other frame of `late_ids` is late."""
-        for index in range(round(seconds / 0.05)):
-            self.now += 0.05
-            for peer_id in PEER_IDS:
-                send_time = clock_rate * self.now - 1000 * boot_id - delay_seconds * (peer_id in late_ids) * (index % 2)
-                self.monitor.record_frame(peer_id, boot_id, send_time, self.now - 0.05, self.now)
-            self.monitor.check_timeouts(self.now)
-
-    def list_paced_ids(self):
-        return [key for key in PEER_IDS if self.monitor.frame_intervals.get(key)]
+from nobleflow.cluster.congestion import MAX_TIMEOUT_FACTOR
+from tests.support.unit.routers import PEER_IDS, Receiver
 
 
 @pytest.mark.parametrize("clock_rate", [0.98, 1.02])

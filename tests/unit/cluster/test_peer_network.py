@@ -18,8 +18,8 @@ from nobleflow.network.link import Link, LinkOptions
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import ProcessId, build_process_id
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 
 OPTIONS = LinkOptions(PEER_SERVICE, generate_secrets())
 

@@ -12,7 +12,7 @@ from nobleflow.connections.table import ConnectionTable
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.listener import create_listener
 from nobleflow.network.tls import create_client_context
-from tests.certificates import create_certificates
+from tests.support.certificates import create_certificates
 
 
 class EchoProtocol:

@@ -14,8 +14,8 @@ import pytest
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 from tests.unit.connections.support import MemoryTlsClient, reset_connection, serve_echo
 
 

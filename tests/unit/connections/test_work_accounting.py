@@ -9,9 +9,9 @@ import pytest
 
 from nobleflow.connections import batch_budget, causes, read_queue
 from nobleflow.connections.batch_budget import MAX_BATCH_SECONDS, STARTUP_BATCH_SECONDS, BatchBudget
-from nobleflow.connections.causes import CauseTable, build_source_name, charge_cause, is_over_share
+from nobleflow.connections.causes import CpuUsageBySender, build_source_name, charge_cause, is_over_share
 from nobleflow.connections.read_queue import ReadQueue
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.connections.support import MemoryTlsClient, serve_echo
 
 
@@ -56,7 +56,7 @@ def test_source_is_an_ipv4_address_or_an_ipv6_network(host, expected_name):
 
 
 def test_debt_outlives_the_connections_until_it_is_repaid():
-    table = CauseTable()
+    table = CpuUsageBySender()
     cause = table.acquire_cause("wallet")
     assert charge_cause(cause, 1000.0, now=100.0)
     cause.connection_count -= 1
@@ -68,7 +68,7 @@ def test_debt_outlives_the_connections_until_it_is_repaid():
 
 @pytest.mark.parametrize(("serves_newest_first", "expected_order"), [(False, "dab"), (True, "dba")])
 def test_equal_ranks_are_ordered_by_arrival(serves_newest_first, expected_order):
-    queue, cause = ReadQueue(serves_newest_first=serves_newest_first), CauseTable().acquire_cause("source")
+    queue, cause = ReadQueue(serves_newest_first=serves_newest_first), CpuUsageBySender().acquire_cause("source")
     for item, rank in zip("abcda", (1, 1, 1, 0, 0), strict=True):
         queue.add_item(item, cause, rank, now=0.0)
     queue.remove_item("c")

@@ -9,8 +9,8 @@ from nobleflow.dataplane.liveness import MIN_MARGIN_SECONDS, compute_ping_sequen
 from nobleflow.dataplane.prefills import JobRow
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import JobRun, PrefillProgress, Report, encode_frame
+from tests.support.worker_frames import decode_worker_frame
 from tests.unit.dataplane.support import list_runs
-from tests.worker_frames import decode_worker_frame
 
 LEADER_ID, WRITER_HANDLE, HANDLE, EPOCH = 5, 77, 3, 2
 

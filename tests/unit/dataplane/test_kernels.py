@@ -92,6 +92,6 @@ def test_kernel_runs_without_a_writable_cache(run_kernel, change):
 
 
 def test_cached_router_loads_without_the_modules_of_the_compiler():
-    program = "import sys, nobleflow.router.process; print('numba.np.linalg' in sys.modules)"
+    program = "import sys, nobleflow.router.runtime.process; print('numba.np.linalg' in sys.modules)"
     outputs = [subprocess.check_output([sys.executable, "-c", program], text=True) for _ in range(2)]
     assert outputs[1] == "False\n"

@@ -2,8 +2,8 @@ import shutil
 
 import pytest
 
-from nobleflow.journal.boots import has_new_disk
-from nobleflow.journal.disk_id import DISK_ID_NAME, create_boot_id
+from nobleflow.journal.consensus.boots import has_new_disk
+from nobleflow.journal.storage.disk_id import DISK_ID_NAME, create_boot_id
 
 
 def test_only_an_emptied_directory_is_a_new_disk(tmp_path):

@@ -13,15 +13,20 @@ from random import Random
 import pytest
 
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.file_storage import DirectoryLockedError, FileStorage
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
-from nobleflow.journal.records import FORMAT_VERSION, RECORD_HEADER_BYTES, FormatVersionError, encode_file_header
-from nobleflow.journal.storage import DeleteFile, ReadFile, StorageCompletion, WriteFile
+from nobleflow.journal.storage.file_storage import DirectoryLockedError, FileStorage
+from nobleflow.journal.storage.interface import DeleteFile, ReadFile, StorageCompletion, WriteFile
+from nobleflow.journal.storage.records import (
+    FORMAT_VERSION,
+    RECORD_HEADER_BYTES,
+    FormatVersionError,
+    encode_file_header,
+)
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import SegmentRecord
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 PAYLOADS = [b"<entry %d>" % index * 300 for index in range(20)]
 CONFIG = JournalConfig(journal_file_bytes=32 << 10, election_timeout_seconds=5)

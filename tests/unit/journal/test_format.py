@@ -7,14 +7,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from nobleflow.journal.archive import IndexLocation
-from nobleflow.journal.catalog import Catalog, CloseMarker, decode_catalog, encode_catalog
+from nobleflow.journal.archive.archive_file import IndexLocation
 from nobleflow.journal.config import JournalConfig
+from nobleflow.journal.deletion.tombstones import SerialSet, build_ranges, build_serial_set
 from nobleflow.journal.messages import JournalMessage, SegmentBehindHorizon, TermQuery
-from nobleflow.journal.records import FILE_HEADER_BYTES, Record, decode_records, encode_record_header
-from nobleflow.journal.tombstones import SerialSet, build_ranges, build_serial_set
-from tests.simulation.journal_cluster import JournalCluster, Packet
-from tests.simulation.memory_storage import MemoryDisk
+from nobleflow.journal.storage.catalog import Catalog, CloseMarker, decode_catalog, encode_catalog
+from nobleflow.journal.storage.records import FILE_HEADER_BYTES, Record, decode_records, encode_record_header
+from tests.simulation.journal.cluster import JournalCluster, Packet
+from tests.support.simulation.memory_storage import MemoryDisk
 
 seeded = settings(derandomize=True, deadline=None, database=None)
 numbers = st.integers(0, (1 << 64) - 1)

@@ -5,8 +5,7 @@ import subprocess
 
 import pytest
 
-from tests.unit.ledger.test_ledger_node_history import create_tools
-from tests.unit.ledger.test_page_headers import GARBAGE_HEADER_PAGE, VALID_PAGE, create_backup
+from tests.support.unit.ledger_nodes import GARBAGE_HEADER_PAGE, VALID_PAGE, create_backup, create_tools
 
 CONNECTION_SECONDS = 2 * 5
 """The first host is silent and has an IPv4 and an IPv6 address, and PGCONNECT_TIMEOUT is 5."""

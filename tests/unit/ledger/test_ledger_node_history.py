@@ -10,20 +10,10 @@ from nobleflow.ledger.node import clone
 from nobleflow.ledger.node.clone import ReplacementError, SourceLostError, clone_primary, replace_database
 from nobleflow.ledger.node.history import Timeline, can_follow, parse_history, read_history, record_promotion
 from nobleflow.ledger.node.patroni_loop import select_following_members
+from tests.support.unit.ledger_nodes import SECOND, THIRD, create_database, create_tools
 
-SECOND = "# promotion aa restore\n1\t0/100\tno recovery target specified\n"
-THIRD = SECOND + "# promotion failed\n# promotion bb\n\n2\t1/200\tno recovery target specified\n"
 RESTORED = SECOND + "# promotion cc restore\n\n2\t0/180\tno recovery target specified\n"
 RECOVERED = SECOND + "2\t0/180\tbefore the target\n# promotion dd restore\n3\t0/190\tno recovery target specified\n"
-
-
-def create_database(directory: Path, history_text: str, system_id: bytes = b"12345678") -> Path:
-    for name in ("global", "pg_wal"):
-        (directory / name).mkdir(parents=True)
-    (directory / "global/pg_control").write_bytes(system_id)
-    (directory / f"pg_wal/{history_text.count('target') + 1:08X}.history").write_text(history_text)
-    (directory / "origin").write_text(directory.name)
-    return directory
 
 
 def test_history_has_the_id_of_the_last_promotion_attempt_of_each_timeline() -> None:
@@ -73,13 +63,6 @@ def test_failed_clone_keeps_the_database(tmp_path: Path) -> None:
     with pytest.raises(subprocess.CalledProcessError):
         clone_primary(create_tools(tmp_path, "echo '1|3|0/1|'", "exit 1"), "", local, tmp_path / "clone")
     assert (local / "origin").read_text() == "local"
-
-
-def create_tools(directory: Path, psql_script: str, backup_script: str) -> Path:
-    for name, script in (("psql", psql_script), ("pg_basebackup", backup_script)):
-        (directory / name).write_text(f"#!/bin/sh\ncd {directory}\n{script}\n")
-        (directory / name).chmod(0o700)
-    return directory
 
 
 @pytest.mark.parametrize("later_probe", ["exit 2", "echo '1|4|0/1|'"], ids=["no_primary", "new_primary"])

@@ -1,30 +1,23 @@
 """A clone with a damaged page header replaces no database, and one with a torn page is repeated."""
 
-import json
-import struct
 from pathlib import Path
 
 import pytest
 
 from nobleflow.ledger.node import clone
 from nobleflow.ledger.node.page_headers import find_invalid_pages
-from tests.unit.ledger.test_ledger_node_history import THIRD, create_database, create_tools
+from tests.support.unit.ledger_nodes import (
+    GARBAGE_HEADER_PAGE,
+    TABLE_PATH,
+    THIRD,
+    VALID_PAGE,
+    build_page,
+    create_backup,
+    create_database,
+    create_tools,
+)
 
 END_POSITION = 2**32 + 0x500
-TABLE_PATH = "base/5/16400"
-
-
-def build_page(position: int = 0x100) -> bytes:
-    return struct.pack("=IIHHHHHH", *divmod(position, 2**32), 1, 0, 28, 4000, 8192, 0x2004).ljust(8192, b"\x01")
-
-
-def create_backup(directory: Path, content: bytes, path: str = TABLE_PATH) -> Path:
-    create_database(directory, THIRD)
-    (directory / path).parent.mkdir(parents=True, exist_ok=True)
-    (directory / path).write_bytes(content)
-    manifest = {"Files": [{"Encoded-Path": "ff"}, {"Path": path}], "WAL-Ranges": [{"End-LSN": "1/500"}]}
-    (directory / "backup_manifest").write_text(json.dumps(manifest))
-    return directory
 
 
 def run_clone(directory: Path, contents: list[bytes]) -> None:
@@ -36,9 +29,7 @@ def run_clone(directory: Path, contents: list[bytes]) -> None:
     clone.clone_primary(tools, "", create_database(directory / "local", THIRD), directory / "staging")
 
 
-VALID_PAGE = build_page()
 ZEROED_HEADER_PAGE = bytes(4096) + VALID_PAGE[4096:]
-GARBAGE_HEADER_PAGE = b"\xa5" * 4096 + VALID_PAGE[4096:]
 
 
 @pytest.mark.parametrize(

@@ -6,10 +6,10 @@ from typing import ClassVar
 
 import pytest
 
-from nobleflow.ledger.refund_rows import MAX_GROUP_ROWS
-from nobleflow.ledger.refund_rules import compute_retry_refund
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
+from nobleflow.ledger.wallets.refund_rows import MAX_GROUP_ROWS
+from nobleflow.ledger.wallets.refund_rules import compute_retry_refund
 from nobleflow.protocol.identifiers import encode_receipt
 from nobleflow.protocol.ledger import (
     CreateWallets,

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.service_process import ServiceProcess
+from nobleflow.ledger.service.activity import ServiceActivity
 
 
 @pytest.mark.parametrize("iteration_count", range(5))

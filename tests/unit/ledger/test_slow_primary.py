@@ -1,48 +1,25 @@
 """With slow links, the leader lock and etcd's leadership move only to a node whose links are faster."""
 
 import asyncio
-import itertools
-import json
 import math
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 from patroni.dcs import Member as PatroniMember
 from patroni.dcs import SyncState
 
-from nobleflow.ledger.activity import ServiceActivity
-from nobleflow.ledger.node import etcd_leadership, link_latency, patroni_loop, watchdog
-from nobleflow.ledger.node.config import NodeConfig, parse_members
-from nobleflow.ledger.node.etcd import Entry
-from nobleflow.ledger.node.patroni_state import ClusterState
-from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node import etcd_leadership, patroni_loop
 from nobleflow.ledger.node.stall_detector import FAILOVER_TIMEOUT_SECONDS
+from tests.support.unit.ledger_nodes import (
+    CONNECTION_ROUND_TRIP_COUNT,
+    PRIMARY,
+    STANDBY,
+    THIRD_NODE,
+    run_in_virtual_time,
+)
 
-MEMBERS = PRIMARY, STANDBY, THIRD_NODE = parse_members([f"127.0.0.{number}:8430" for number in (1, 2, 3)])
-CONNECTION_ROUND_TRIP_COUNT = 4  # TCP handshake, SSLRequest, TLS handshake, startup message
 QUERY_ROUND_TRIP_COUNT = 2  # prepare, execute
-
-
-class VirtualTimeLoop(asyncio.SelectorEventLoop):
-    """Advances its clock to the next timer instead of waiting."""
-
-    def __init__(self):
-        super().__init__()
-        self._now = 0.0
-        self._selector.select = self._advance_clock
-
-    def time(self):
-        return self._now
-
-    def _advance_clock(self, timeout_seconds):
-        self._now += timeout_seconds
-        return []
-
-
-def run_in_virtual_time(coroutine):
-    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
-        return runner.run(coroutine)
 
 
 @pytest.mark.parametrize(
@@ -76,63 +53,6 @@ def test_last_standby_stays_in_the_sync_key(
     ha.process_sync_replication()
 
     assert change_standbys.called == is_change_expected
-
-
-@pytest.fixture
-def run_watchdog(tmp_path, monkeypatch):
-    """Return a function that runs the watchdog of STANDBY, and returns mocks of its effects."""
-
-    def run_with_latencies(latencies, duration_seconds, *, is_committing=True, etcd_leader=STANDBY, is_connected=True):
-        status, counter = NodeStatus(attempt_id="standby"), itertools.count(1)
-
-        async def fetch_statuses(session, members, timeout_seconds=1.0):
-            [member] = members
-            await asyncio.sleep(min(latencies[member], timeout_seconds))
-            if latencies[member] > timeout_seconds:
-                return {}
-            status.service = ServiceActivity(refused_request_count=next(counter))
-            activity = ServiceActivity(commit_count=next(counter) if is_committing else 0)
-            return {member.name: NodeStatus(attempt_id="peer", service=activity, has_primary_contact=True)}
-
-        async def execute_query(query):
-            await asyncio.sleep(latencies[PRIMARY])
-
-        async def connect_database(timeout, **options):
-            if not is_connected:
-                await asyncio.wait_for(asyncio.sleep(CONNECTION_ROUND_TRIP_COUNT * latencies[PRIMARY]), timeout)
-            return Mock(execute=execute_query)
-
-        def get_etcd_leader_id():
-            call = etcd.transfer_leadership.call_args
-            return call.args[0] if call else etcd_leader.name
-
-        sync = Entry(json.dumps({"leader": PRIMARY.name, "sync_standby": STANDBY.name}), 1)
-        state = ClusterState(Entry(PRIMARY.name, 1), sync)
-        etcd, revoke_lock = AsyncMock(), AsyncMock()
-        etcd.fetch_leader_id.side_effect = get_etcd_leader_id
-        etcd.fetch_member_ids.return_value = {member.name: member.name for member in MEMBERS}
-        monkeypatch.setattr(etcd_leadership, "EtcdClient", Mock(return_value=etcd))
-        monkeypatch.setattr(watchdog, "EtcdClient", Mock(return_value=etcd))
-        monkeypatch.setattr(watchdog, "read_cluster_state", AsyncMock(return_value=state))
-        monkeypatch.setattr(watchdog, "revoke_leader_lock", revoke_lock)
-        monkeypatch.setattr(watchdog, "fetch_statuses", fetch_statuses)
-        monkeypatch.setattr(link_latency, "fetch_statuses", fetch_statuses)
-        monkeypatch.setattr(watchdog.asyncpg, "connect", connect_database)
-        config = NodeConfig(member=STANDBY, members=MEMBERS, data_directory=tmp_path, secrets_file=tmp_path / "secrets")
-
-        async def record_revocation(*arguments, **options):
-            revocation_times.append(asyncio.get_running_loop().time())
-            return True
-
-        revocation_times, revoke_lock.side_effect = [], record_revocation
-        with pytest.raises(TimeoutError):
-            run_in_virtual_time(
-                asyncio.wait_for(watchdog.Watchdog(config, Mock(), status, Mock()).run(), duration_seconds)
-            )
-        targets = [call.args[0] for call in etcd.transfer_leadership.call_args_list]
-        return SimpleNamespace(revoke_lock=revoke_lock, revocation_times=revocation_times, transfer_targets=targets)
-
-    return run_with_latencies
 
 
 @pytest.mark.parametrize("latency_seconds", [0.001, 0.4, 0.6, 0.8])

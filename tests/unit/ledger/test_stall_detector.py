@@ -6,11 +6,11 @@ from collections.abc import Callable
 import pytest
 
 from nobleflow.cli.ledger_node import _describe_node
-from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.config import Member
 from nobleflow.ledger.node.damaged_pages import can_switch_over
 from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
 from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, StallDetector
+from nobleflow.ledger.service.activity import ServiceActivity
 
 request_counts = itertools.count(1)
 

@@ -1,7 +1,6 @@
 """An invalid certificate never replaces a valid one."""
 
 import asyncio
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -11,33 +10,13 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from nobleflow.cli.ledger import _load_certificate
-from nobleflow.localcluster.certificates import CertificateAuthority, Certificates
+from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.network import certificates
 from nobleflow.network.certificates import CertificateInstaller, RenewalValidator, watch_certificates
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
-from tests.certificates import create_certificates
-
-
-def renew_certificate(
-    files: Certificates,
-    days: tuple[int, int] = (-1, 30),
-    name: str = "router.example.com",
-    purpose: x509.ObjectIdentifier = ExtendedKeyUsageOID.SERVER_AUTH,
-    authority_name: str = "current",
-) -> None:
-    directory = files.ca_file.parent.with_name(authority_name)
-    template, now = x509.load_pem_x509_certificate(files.cert_file.read_bytes()), datetime.now(UTC)
-    times = (now + timedelta(day_count) for day_count in days)
-    builder = x509.CertificateBuilder(template.issuer, template.subject, template.public_key(), 7, *times)
-    builder = builder.add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), critical=False)
-    builder = builder.add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
-    key = serialization.load_pem_private_key((directory / "ca.key").read_bytes(), None)
-    # Python 3.13 and later require this extension.
-    builder = builder.add_extension(
-        x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key()), critical=False
-    )
-    files.cert_file.write_bytes(builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+from tests.support.certificates import create_certificates
+from tests.support.unit.routers import renew_certificate
 
 
 @pytest.mark.parametrize(

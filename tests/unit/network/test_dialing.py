@@ -9,8 +9,8 @@ from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import Secrets
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 
 
 def test_dial_cancelled_as_the_tls_handshake_ends_leaves_the_socket_to_its_transport(

@@ -13,8 +13,8 @@ from nobleflow.network import link as link_module
 from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import Secrets
-from tests.certificates import create_certificates
-from tests.support import wait_until
+from tests.support.certificates import create_certificates
+from tests.support.waiting import wait_until
 
 
 class Recorder:

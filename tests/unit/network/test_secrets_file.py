@@ -8,7 +8,7 @@ from nobleflow.network import secrets_file
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.secrets_file import read_secrets, watch_secrets, write_secrets
 from nobleflow.protocol.credentials import generate_secrets
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 
 
 def test_file_is_private_and_refused_once_others_can_read_it(tmp_path: Path) -> None:

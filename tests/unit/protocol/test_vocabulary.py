@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from nobleflow.protocol.vocabulary import VocabularyFile, parse_vocabulary_file
-from tests.support import get_token_bytes
+from tests.support.vocabularies import get_token_bytes
 
 TOKENS = [b"<s>", b" tide", b"\xf0\x9f", b""]
 

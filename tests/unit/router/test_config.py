@@ -9,9 +9,9 @@ from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import build_sample_config, list_settings, list_unknown_variables, load_config
-from nobleflow.router.security import load_security
+from nobleflow.router.runtime.security import load_security
 from scripts.update_configuration_manual import MANUAL_FILE, build_manual
-from tests.certificates import create_certificates
+from tests.support.certificates import create_certificates
 
 REPOSITORY = Path(__file__).parents[3]
 REQUIRED = {"data_dir": "data", "secrets_file": "secrets.json", "ledger_addresses": "127.0.0.1:8430", "router_id": "r0"}

@@ -2,7 +2,7 @@
 
 import pytest
 
-from nobleflow.router.core_pauses import Pause, PauseDetector
+from nobleflow.router.core.pauses import Pause, PauseDetector
 
 
 class FakeClock:

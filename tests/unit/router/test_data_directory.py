@@ -9,7 +9,7 @@ import pytest
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.network.addresses import parse_address
 from nobleflow.protocol.identifiers import build_process_id
-from nobleflow.router.data_directory import DataDirectory, read_members, write_members
+from nobleflow.router.runtime.data_directory import DataDirectory, read_members, write_members
 
 
 @pytest.mark.parametrize("content", [b"", b"\xff\xfe\x00", bytes(4096), b"router-1\n" + b"\x80" * 100_000])

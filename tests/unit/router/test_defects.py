@@ -5,8 +5,8 @@ import sys
 import pytest
 
 SCRIPT = """
-from nobleflow.router.defects import guard_methods
-from nobleflow.streams.reader import Reader
+from nobleflow.router.runtime.defects import guard_methods
+from nobleflow.streams.readers.reader import Reader
 
 class BrokenReader(Reader):
     def __init__(self):
@@ -39,7 +39,7 @@ def test_caller_cannot_survive_an_exception_in_the_core(call):
 def test_exception_in_a_thread_stops_the_process():
     script = """
 import asyncio, threading
-from nobleflow.router.defects import install_exception_handlers
+from nobleflow.router.runtime.defects import install_exception_handlers
 
 async def run_thread():
     install_exception_handlers(asyncio.get_running_loop())
@@ -57,7 +57,7 @@ def test_name_lookup_that_ends_while_the_loop_closes_is_no_defect():
     script = """
 import asyncio
 from nobleflow.network.event_loop import run_event_loop
-from nobleflow.router.defects import install_exception_handlers
+from nobleflow.router.runtime.defects import install_exception_handlers
 
 async def start_lookups():
     loop = asyncio.get_running_loop()

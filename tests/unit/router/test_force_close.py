@@ -5,16 +5,16 @@ from unittest.mock import Mock
 
 import pytest
 
+from nobleflow.journal.consensus.voter_configuration import VoterConfiguration, encode_configuration
 from nobleflow.journal.interface import LogPosition
-from nobleflow.journal.voter_configuration import VoterConfiguration, encode_configuration
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import RecordGeneration, ReleaseSegment, RevokeSegment
-from nobleflow.router import segment_admin
-from nobleflow.router.peer_calls import ForceCloseSegment, InspectSegment, StoreTombstones
-from nobleflow.router.segment_copies import SegmentCopy, find_segment_faults
+from nobleflow.router.admin import segment_routes as segment_admin
+from nobleflow.router.admin.peer_calls import ForceCloseSegment, InspectSegment, StoreTombstones
+from nobleflow.router.admin.segment_copies import SegmentCopy, find_segment_faults
 
 LEADER_ID, FIRST_ID, SECOND_ID = MEMBER_IDS = [1 << 8, 2 << 8, 3 << 8]
 OWN_ID = 4 << 8

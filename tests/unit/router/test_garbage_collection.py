@@ -4,9 +4,9 @@ import weakref
 
 import pytest
 
-from nobleflow.router import garbage_collection
-from nobleflow.router.garbage_collection import MIN_RESIDENT_LIMIT_BYTES, run_collections
-from tests.support import wait_until
+from nobleflow.router.runtime import garbage_collection
+from nobleflow.router.runtime.garbage_collection import MIN_RESIDENT_LIMIT_BYTES, run_collections
+from tests.support.waiting import wait_until
 
 
 class Cycle:

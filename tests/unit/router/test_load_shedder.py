@@ -2,7 +2,7 @@ from math import inf
 
 import pytest
 
-from nobleflow.router.core_load import LoadShedder
+from nobleflow.router.core.load import LoadShedder
 
 STREAM_COUNT = 1000
 

@@ -6,13 +6,13 @@ import sys
 
 import pytest
 
-from nobleflow.router import loop_monitor
+from nobleflow.router.runtime import loop_monitor
 
 PROGRAM = """
 import asyncio, gc, os, subprocess, sys, time
 from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.logs import configure_logging
-from nobleflow.router.loop_monitor import LoopMonitor
+from nobleflow.router.runtime.loop_monitor import LoopMonitor
 
 def repeat_call(function):
     deadline = time.thread_time() + 0.5

@@ -4,7 +4,7 @@ import pytest
 
 from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.reachability import Probe
-from nobleflow.router.core_pacing import FramePacer
+from nobleflow.router.core.pacing import FramePacer
 from nobleflow.streams.messages import DelayProbe
 
 CONGESTED_ID, OTHER_ID = 1, 2

@@ -5,11 +5,11 @@ from hypothesis import given, settings, strategies
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.messages import Gossip, Heartbeats, MemberRecords
 from nobleflow.cluster.peer_network import InvalidFrameError, decode_frame
+from nobleflow.journal.consensus.voter_configuration import VoterConfiguration
 from nobleflow.journal.interface import LogPosition
-from nobleflow.journal.voter_configuration import VoterConfiguration
-from nobleflow.router.peer_calls import InspectSegment, PeerCall, PeerReply
-from nobleflow.router.peer_frames import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
-from nobleflow.router.segment_copies import SegmentCopy
+from nobleflow.router.admin.peer_calls import InspectSegment, PeerCall, PeerReply
+from nobleflow.router.admin.segment_copies import SegmentCopy
+from nobleflow.router.runtime.peer_frames import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 
 HEARTBEATS = Heartbeats(bytes(8), bytes(8), bytes(8), bytes(4), {"": bytes(16)})
 FRAMES = [

@@ -3,8 +3,8 @@ from pathlib import Path
 
 import pytest
 
-from nobleflow.router.cluster_status import estimate_quantile
-from nobleflow.router.metrics import METRIC_DEFINITIONS
+from nobleflow.router.admin.cluster_status import estimate_quantile
+from nobleflow.router.admin.metrics import METRIC_DEFINITIONS
 from nobleflow.streams.metrics import Histogram
 
 REPOSITORY = Path(__file__).parents[3]

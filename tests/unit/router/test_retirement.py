@@ -4,10 +4,10 @@ import asyncio
 from unittest.mock import AsyncMock, Mock
 
 from nobleflow.protocol.identifiers import build_process_id
-from nobleflow.router import retirement
-from nobleflow.router.peer_calls import StoreTombstones
-from nobleflow.router.process_status import ProcessStatus
-from tests.support import wait_until
+from nobleflow.router.admin.peer_calls import StoreTombstones
+from nobleflow.router.admin.process_status import ProcessStatus
+from nobleflow.router.runtime import retirement
+from tests.support.waiting import wait_until
 
 
 async def test_retirement_waits_until_a_remaining_process_stores_the_tombstones(monkeypatch):

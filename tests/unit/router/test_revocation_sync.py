@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from nobleflow.protocol.credentials import WorkerCredential, generate_secrets
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS, Revocations
 from nobleflow.protocol.revocations import RevocationList
-from nobleflow.router.revocation_sync import RevocationSync
+from nobleflow.router.runtime.revocation_sync import RevocationSync
 
 SECRETS = generate_secrets()
 

@@ -10,7 +10,7 @@ from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_
 from nobleflow.protocol.ledger import Revocations
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.secret_versions import compute_secret_versions
-from nobleflow.router.secrets_sync import SecretsSync
+from nobleflow.router.runtime.secrets_sync import SecretsSync
 
 BASE = generate_secrets()
 OLD, NEW, EDITED = "o" * 32, "g1-" + "n" * 32, "e" * 32

@@ -8,8 +8,8 @@ import pytest
 
 from nobleflow.network import heartbeat
 from nobleflow.network.heartbeat import HANG_TIMEOUT_SECONDS, Heartbeat
-from nobleflow.router import supervisor
-from nobleflow.router.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, Supervisor
+from nobleflow.router.runtime import supervisor
+from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, Supervisor
 
 
 @pytest.mark.parametrize(

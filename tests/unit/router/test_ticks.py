@@ -3,7 +3,7 @@ from itertools import count
 
 import pytest
 
-from nobleflow.router.core_ticks import TickSchedule
+from nobleflow.router.core.ticks import TickSchedule
 
 TICK_MILLISECONDS = 40
 FIRST_LEADER_ID, SECOND_LEADER_ID, RELAY_ID = 1, 2, 3

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from nobleflow.router.vocabulary_files import VocabularyFiles
+from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
 
 
 def test_startup_skips_a_corrupt_vocabulary_but_raises_a_read_error(tmp_path, monkeypatch):

@@ -3,9 +3,9 @@
 from random import Random
 from unittest.mock import Mock
 
-from nobleflow.scheduling.workers import guests
-from nobleflow.scheduling.workers.guests import GuestTable
+from nobleflow.scheduling.workers import unserved_models as guests
 from nobleflow.scheduling.workers.history import WorkerHistory
+from nobleflow.scheduling.workers.unserved_models import UnservedModelWorkers
 
 WORKER_ID = "worker"
 LEADER_ID = 1
@@ -17,7 +17,7 @@ def create_guest_table():
     dependencies.histories.get_history.return_value = history
     jobs = {"first": Mock(lease=Mock(source_id=LEADER_ID)), "second": Mock(lease=Mock(source_id=None))}
     session = Mock(worker=Mock(worker_id=WORKER_ID, history=history, jobs=jobs, connected_at=0.0))
-    table = GuestTable(dependencies.membership, dependencies.histories, dependencies.move_worker, Random(0))
+    table = UnservedModelWorkers(dependencies.membership, dependencies.histories, dependencies.move_worker, Random(0))
     return table, dependencies, session
 
 
@@ -29,11 +29,11 @@ def test_guest_moves_only_once_all_leaders_answer(monkeypatch):
     dependencies.membership.list_serving_peers.return_value = [target]
     table.add_session(session, Mock(), 0.0)
 
-    table.review_sessions({WORKER_ID: session}, 10.0)
+    table.check_sessions({WORKER_ID: session}, 10.0)
     dependencies.move_worker.assert_not_called()
 
     session.worker.jobs["second"].lease.source_id = LEADER_ID
-    table.review_sessions({WORKER_ID: session}, 11.0)
+    table.check_sessions({WORKER_ID: session}, 11.0)
     dependencies.move_worker.assert_called_once_with(session, target.info.worker_url, 11.0)
 
 
@@ -43,11 +43,11 @@ def test_target_allows_the_next_move_only_once_all_leaders_answer():
     subscribers = dict(call.args for call in membership.subscribe_to_topic.call_args_list)
     subscribers[guests._TOPIC](WORKER_ID.encode())
 
-    table.review_sessions({WORKER_ID: session}, 10.0)
+    table.check_sessions({WORKER_ID: session}, 10.0)
     assert not history.allows_guest_move(10.0)
     membership.announce_to_peers.assert_not_called()
 
     session.worker.jobs["second"].lease.source_id = LEADER_ID
-    table.review_sessions({WORKER_ID: session}, 11.0)
+    table.check_sessions({WORKER_ID: session}, 11.0)
     assert history.allows_guest_move(11.0)
     membership.announce_to_peers.assert_called_once_with(guests._ARRIVAL_TOPIC, WORKER_ID.encode())

@@ -9,8 +9,8 @@ from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.streams import KeyPolicy, NewStream
 from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS, REATTACHMENT_SECONDS
-from nobleflow.streams.caller import MIN_INHERITED_WINDOW_SECONDS, UNREAD_INTERVAL_SECONDS, Caller
-from nobleflow.streams.caller_states import CloseState, ReaderPresence, ReceiptEvent, ReceiptState, SlotState
+from nobleflow.streams.billing.caller import MIN_INHERITED_WINDOW_SECONDS, UNREAD_INTERVAL_SECONDS, Caller
+from nobleflow.streams.billing.caller_states import CloseState, ReaderPresence, ReceiptEvent, ReceiptState, SlotState
 from nobleflow.streams.records import Accept, Acknowledge, Assign, Buffer, Open, Resume, Unread
 from nobleflow.streams.state import StreamState
 
@@ -48,7 +48,7 @@ class Stream:
         return []
 
     def return_reader(self):
-        self.caller.handle_reader(1, self.now, is_buffered=False)
+        self.caller.handle_reader(1, self.now, is_non_streaming=False)
         return []
 
     def detach_reader(self, *, has_successor):
@@ -76,10 +76,10 @@ ATTACHED, READER_VERIFIED, REPEAT_VERIFIED, COMMITTED, MISSED = ReceiptEvent
 RECEIPT_PATHS = {
     "STREAMING_SENT": ({}, []),
     "STREAMING_MISSED": ({}, [MISSED]),
-    "BUFFERED_WITHHELD": ({"is_buffered": True}, []),
-    "BUFFERED_ACKNOWLEDGING": ({"is_buffered": True}, [READER_VERIFIED]),
-    "BUFFERED_SENT": ({"is_buffered": True}, [READER_VERIFIED, COMMITTED]),
-    "BUFFERED_MISSED": ({"is_buffered": True}, [READER_VERIFIED, COMMITTED, MISSED]),
+    "BUFFERED_WITHHELD": ({"is_non_streaming": True}, []),
+    "BUFFERED_ACKNOWLEDGING": ({"is_non_streaming": True}, [READER_VERIFIED]),
+    "BUFFERED_SENT": ({"is_non_streaming": True}, [READER_VERIFIED, COMMITTED]),
+    "BUFFERED_MISSED": ({"is_non_streaming": True}, [READER_VERIFIED, COMMITTED, MISSED]),
     "BACKGROUND_WITHHELD": ({"is_background": True}, []),
     "BACKGROUND_ACKNOWLEDGING": ({"is_background": True}, [READER_VERIFIED]),
     "BACKGROUND_SENT": ({"is_background": True}, [READER_VERIFIED, COMMITTED]),
@@ -131,11 +131,11 @@ def test_new_leader_assumes_that_a_receipt_was_sent_unless_the_journal_withholds
     assert stream.caller.receipt_state.name == name.replace("MISSED", "SENT").replace("ACKNOWLEDGING", "SENT")
 
 
-@pytest.mark.parametrize(("is_buffered", "expected_name"), [(False, "STREAMING_SENT"), (True, "STREAMING_MISSED")])
-def test_only_a_streaming_reader_gets_a_missed_receipt(is_buffered, expected_name):
+@pytest.mark.parametrize(("is_non_streaming", "expected_name"), [(False, "STREAMING_SENT"), (True, "STREAMING_MISSED")])
+def test_only_a_streaming_reader_gets_a_missed_receipt(is_non_streaming, expected_name):
     caller = reach_receipt_state("STREAMING_MISSED").caller
 
-    caller.handle_reader(1, None, is_buffered=is_buffered)
+    caller.handle_reader(1, None, is_non_streaming=is_non_streaming)
 
     assert caller.receipt_state.name == expected_name
 
@@ -233,7 +233,7 @@ def test_report_without_a_receipt_is_uncommitted_although_an_earlier_close_has_c
 def test_request_from_before_a_close_does_not_revoke_it(verified_since):
     caller = reach_close_state("CANCELLING").caller
 
-    caller.handle_reader(1, verified_since, is_buffered=False)
+    caller.handle_reader(1, verified_since, is_non_streaming=False)
 
     assert caller.close_state is CloseState.CANCELLING
 

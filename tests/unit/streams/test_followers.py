@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.topology import build_topology
 from nobleflow.protocol.identifiers import build_process_id
-from nobleflow.streams.followers import select_follower_pairs
+from nobleflow.streams.segments.followers import select_follower_pairs
 
 
 def build_peers(process_counts, zones="a"):

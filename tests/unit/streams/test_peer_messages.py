@@ -3,7 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from nobleflow.dataplane.batches import build_run_batch, build_text_batch
-from nobleflow.router.peer_frames import CoreBatch, decode_peer_frame, encode_peer_frame
+from nobleflow.router.runtime.peer_frames import CoreBatch, decode_peer_frame, encode_peer_frame
 from nobleflow.scheduling.messages import Priority, RelayRuns, RequestSlot
 from nobleflow.streams.messages import LiveTokens, Subscribe
 

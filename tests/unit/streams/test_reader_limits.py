@@ -17,13 +17,13 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.identifiers import build_receipt, get_segment_members
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
-from nobleflow.streams.caller import Caller
+from nobleflow.streams.billing.caller import Caller
+from nobleflow.streams.leader.subscriptions import Subscriptions, build_update
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
-from nobleflow.streams.reader import GUARANTEED_READERS_PER_RECEIPT, MAX_EXTRA_READERS
-from nobleflow.streams.reader_registry import ReaderRegistry
+from nobleflow.streams.readers.reader import GUARANTEED_READERS_PER_RECEIPT, MAX_EXTRA_READERS
+from nobleflow.streams.readers.registry import ReaderRegistry
 from nobleflow.streams.records import Open
 from nobleflow.streams.state import StreamState
-from nobleflow.streams.subscriptions import Subscriptions, build_update
 from nobleflow.streams.token_log import TokenView
 from tests.unit.api.fakes import PROCESSES, SEGMENT_ID, FakeMembership
 

@@ -7,7 +7,7 @@ from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.llama_back_end import LlamaBackEnd
 from nobleflow.worker.llama_model import examine_model
 from nobleflow.worker.llama_weights import WeightsVerifier
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.worker.support import FakeConnection, VirtualTime
 
 

@@ -25,7 +25,7 @@ from nobleflow.protocol.worker import (
 from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
-from tests.worker_frames import decode_worker_frame
+from tests.support.worker_frames import decode_worker_frame
 
 ROUTER_URLS = ["ws://a", "ws://b", "ws://c"]
 

@@ -11,7 +11,7 @@ from nobleflow.worker.interface import BackEndUnavailableError
 from nobleflow.worker.llama_client import LlamaServerError
 from nobleflow.worker.llama_timing import MIN_CHUNK_TOKENS
 from nobleflow.worker.status import SlotsLimited
-from tests.support import wait_until
+from tests.support.waiting import wait_until
 from tests.unit.worker.fake_llama_server import ANSWER_IDS, CONTEXT_TOKENS
 from tests.unit.worker.llama_support import connect_worker, create_back_end, wait_for_answer
 

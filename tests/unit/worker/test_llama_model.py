@@ -11,11 +11,12 @@ import pytest
 
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.reasoning import ReasoningFormat
-from nobleflow.router.vocabulary_files import read_model_vocabulary
+from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 from nobleflow.worker.interface import BackEndUnavailableError
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
-from tests.integration.commands import run_command
-from tests.support import get_token_bytes, wait_until
+from tests.support.integration.commands import run_command
+from tests.support.vocabularies import get_token_bytes
+from tests.support.waiting import wait_until
 from tests.unit.worker.fake_llama_server import FakeLlamaServer
 from tests.unit.worker.llama_support import create_back_end, get_fingerprint
 

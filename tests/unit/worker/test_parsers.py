@@ -19,8 +19,8 @@ from nobleflow.protocol.identifiers import (
     parse_receipt,
 )
 from nobleflow.protocol.worker import encode_frame
+from tests.support.worker_frames import decode_worker_frame
 from tests.unit.worker.support import FakeWorker
-from tests.worker_frames import decode_worker_frame
 
 FUZZ_SETTINGS = settings(derandomize=True, database=None, deadline=None, max_examples=300)
 

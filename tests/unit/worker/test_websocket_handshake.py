@@ -9,8 +9,8 @@ import pytest
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.worker import WORKER_PATH, Stop, encode_frame
 from nobleflow.worker.websocket import WebSocketDialer
-from tests.support import wait_until
-from tests.unit.api.test_worker_endpoint import HELLO, SECRETS, Endpoint, endpoint  # noqa: F401
+from tests.support.unit.api import HELLO, SECRETS, Endpoint
+from tests.support.waiting import wait_until
 
 CONNECTION = b"Connection: Upgrade"
 STATUS_LINE = b"HTTP/1.1 101 Switching Protocols"
@@ -70,7 +70,7 @@ async def dial_through_proxy(router: Endpoint, request_change: tuple, response_c
         (UNCHANGED, (STATUS_LINE, b"HTTP/1.1 101")),
     ],
 )
-async def test_valid_handshake_succeeds(endpoint: Endpoint, request_change: tuple, response_change: tuple) -> None:  # noqa: F811
+async def test_valid_handshake_succeeds(endpoint: Endpoint, request_change: tuple, response_change: tuple) -> None:
     assert await dial_through_proxy(endpoint, request_change, response_change) is None
 
 
@@ -91,7 +91,7 @@ async def test_valid_handshake_succeeds(endpoint: Endpoint, request_change: tupl
     ids=range(10),
 )
 async def test_only_the_routers_refusal_of_the_credential_is_permanent(
-    endpoint: Endpoint,  # noqa: F811
+    endpoint: Endpoint,
     request_change: tuple,
     response_change: tuple,
     expected_text: str,

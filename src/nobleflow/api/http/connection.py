@@ -174,8 +174,8 @@ class ClientConnection:
 
     def take_buffered_body(self, max_bytes: int) -> bytes | None:
         """Return the body if it has at most `max_bytes`, and `read_body` would not have to wait."""
-        is_buffered = self._unread_body_bytes <= min(len(self._input), max_bytes) and not self._is_input_ended
-        return self._take_body_bytes() if is_buffered else None
+        is_non_streaming = self._unread_body_bytes <= min(len(self._input), max_bytes) and not self._is_input_ended
+        return self._take_body_bytes() if is_non_streaming else None
 
     async def read_body(self, max_chunked_bytes: int) -> bytes:
         """Return the whole body, or raise HttpError. The caller limits `content_length`."""

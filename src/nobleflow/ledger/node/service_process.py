@@ -8,11 +8,11 @@ from asyncio.subprocess import DEVNULL, PIPE
 
 import msgspec
 
-from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER, build_dsn
+from nobleflow.ledger.service.activity import ServiceActivity
 from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.heartbeat import HANG_TIMEOUT_SECONDS
 

@@ -4,8 +4,8 @@ The evidence is the same for every cause, such as a hung or full disk, a hung se
 primary and the routers: clients keep asking this standby, and the primary's service commits nothing.
 """
 
-from nobleflow.ledger.activity import ServiceActivity
 from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.service.activity import ServiceActivity
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 STATUS_TIMEOUT_SECONDS = 1.0

@@ -26,7 +26,7 @@ from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER, SUPERUSER
 from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, STATUS_TIMEOUT_SECONDS, StallDetector
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
-from nobleflow.ledger.postgres_migrations import has_pending_migrations
+from nobleflow.ledger.storage.postgres_migrations import has_pending_migrations
 from nobleflow.network.errors import ConfigError
 
 FAILURE_TIMEOUT_SECONDS = 1.0

@@ -2,7 +2,7 @@
 
 from statistics import median_low
 
-from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS
+from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS
 
 _MAX_PARALLEL_JOBS = 32
 _MAX_PARALLEL_FAILURES = 256

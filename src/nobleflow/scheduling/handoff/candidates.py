@@ -95,7 +95,7 @@ class Candidates:
             return not self.may_prepare
         return not self._has_worker_failure and self.may_get_used_slot()
 
-    def review_permit(self, now: float) -> None:
+    def update_permit(self, now: float) -> None:
         """A stream without a slot gives its permit up, because the streams that wait for it may hold all slots."""
         if (permit := self._permit) is None:
             return
@@ -117,7 +117,7 @@ class Candidates:
     def list_responsive_jobs(self, now: float) -> list[JobProxy]:
         return [job for job in self.jobs if not job.is_unanswered(now)]
 
-    def review_jobs(self, now: float, *, decodes_early: bool) -> None:
+    def check_jobs(self, now: float, *, decodes_early: bool) -> None:
         """Stop the jobs that failed, and prepare or update the others."""
         replaced_ids = self._list_replaced_worker_ids()
         for job in list(self.jobs):

@@ -20,7 +20,7 @@ from nobleflow.scheduling.handoff.candidates import Candidates, HandoffContext, 
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.handoff.pool_size import PoolSizeBound
 from nobleflow.scheduling.handoff.standby import WarmStandby
-from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, Fence, Rule, State
+from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, PromotionRule, Rule, State
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
 from nobleflow.scheduling.slots.acquisition import SlotSeeker
 
@@ -42,7 +42,7 @@ _PROMPT_COUNT_TIMEOUT_SECONDS = 4.0
 """How long a disputed prompt length waits for the count of a worker that is slow or busy."""
 _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
-_MAX_REFUND_SECONDS = 2.0
+_MAX_TIMEOUT_EXTENSION_SECONDS = 2.0
 """After a reader's absence, the worker or the search gets at least that absence or this to answer."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
@@ -131,9 +131,9 @@ class Handoff:
     def set_needs_tokens(self, needs_tokens: bool, now: float, *, expects_reader: bool = False) -> None:
         """A reader's absence stops the timeouts. If it restarted them, one that reconnects often would wait forever."""
         if needs_tokens:
-            refund_seconds = min(now - self._paused_at, _MAX_REFUND_SECONDS)
-            self._needed_since = now - max(0.0, self._waited_seconds - refund_seconds)
-            self._search_seconds = min(self._search_seconds, REPLACEMENT_TIMEOUT_SECONDS - refund_seconds)
+            extension_seconds = min(now - self._paused_at, _MAX_TIMEOUT_EXTENSION_SECONDS)
+            self._needed_since = now - max(0.0, self._waited_seconds - extension_seconds)
+            self._search_seconds = min(self._search_seconds, REPLACEMENT_TIMEOUT_SECONDS - extension_seconds)
             self._slot_kept_until = -inf
         else:
             self._paused_at, self._waited_seconds = now, now - self._get_progress_time()
@@ -167,7 +167,7 @@ class Handoff:
     def reject_output(self, violation: str, now: float) -> None:
         primary, attempts = self._primary, self._candidates.attempts
         assert primary is not None
-        self._review_progress(now)  # The tokens before the violation must not count as progress after it.
+        self._record_new_tokens(now)  # The tokens before the violation must not count as progress after it.
         if violation in EMPTY_OUTPUT_VIOLATIONS:
             attempts.record_suspect(primary.worker_id, violation, is_proven=primary.is_proven)
         else:
@@ -186,11 +186,11 @@ class Handoff:
     def handle_committed_end(self, now: float, *, is_completed: bool = False) -> None:
         attempts = self._candidates.attempts
         if attempts.suspects:
-            self._review_progress(now)  # A short answer can end before the next periodic check.
+            self._record_new_tokens(now)  # A short answer can end before the next periodic check.
         self._candidates.stop_all(now)
         if attempts.harmed_worker_ids and (attempts.is_harm_confirmed or not self._stream.next_offset):
-            harm_limit = self._context.histories.harm_limit
-            harm_limit.record_request(self._stream.request, list(attempts.harmed_worker_ids), now)
+            crash_limiter = self._context.histories.crash_limiter
+            crash_limiter.record_request(self._stream.request, list(attempts.harmed_worker_ids), now)
         if primary := self._primary:
             primary.send_stop(is_completed=is_completed and primary.has_written and primary.condition != "invalid")
             suspects = attempts.suspects
@@ -259,7 +259,7 @@ class Handoff:
             return
         primary.apply_report(registry_id, report, now)
         is_unread = self._needed_since is None and self._stream.has_lent_slot
-        if is_unread and report.condition == "lost" and self._excuse_loss(report):
+        if is_unread and report.condition == "lost" and self._is_loss_exempt_from_penalty(report):
             primary.assume_preemption()  # Without a reader the job had no claim to its slot, however it ended.
         if report.condition not in ("lost", "detached"):
             needs_tokens = self._needed_since is not None
@@ -271,7 +271,7 @@ class Handoff:
                 grant = self._context.grants.grant_renewal(registry_id, report.renewal_id, now)
             primary.renew_lease(grant)
 
-    def _excuse_loss(self, report: JobReport) -> bool:
+    def _is_loss_exempt_from_penalty(self, report: JobReport) -> bool:
         """Any restart of a back end is reported as harm, so one report does not exclude its worker."""
         if report.refusal == "harmful":
             return self._candidates.attempts.excuse_harm(report.worker_id, self._stream.next_offset)
@@ -334,10 +334,10 @@ class Handoff:
     def advance(self, seeker: SlotSeeker, now: float) -> StartEpoch | EndStream | None:
         """`seeker` gets the slots that a search finds."""
         candidates, primary = self._candidates, self._primary
-        candidates.review_permit(now)
-        if primary is None and (first_job := self._find_punctual_first_job(now)):
+        candidates.update_permit(now)
+        if primary is None and (first_job := self._find_first_job_within_deadline(now)):
             return self._advance_first_job(first_job, now)
-        self._review_progress(now)
+        self._record_new_tokens(now)
         state = self._get_state(now)
         rule, effect = RULES[state], None
         is_steady = state is State.SERVING or (state is State.STARTING and not self._needs_competitors(now))
@@ -369,13 +369,13 @@ class Handoff:
         candidates, rule = self._candidates, RULES[state]
         if self._has_full_context_claim and self._is_context_full(now):
             return EndStream("length")
-        self._review_primary(state, now)
+        self._record_primary_failure(state, now)
         if candidates.attempts.awaits_progress:
             self._pool_size.record_count(self._context.directory.count_workers(candidates.pool_key), now)
         decodes_early = self._decodes_early(rule, now)
         self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
-        candidates.review_jobs(now, decodes_early=decodes_early)
-        if not self._awaits_prompt_count(now) and (successor := self._select_successor(rule.fence, now)):
+        candidates.check_jobs(now, decodes_early=decodes_early)
+        if not self._awaits_prompt_count(now) and (successor := self._select_successor(rule.promotion, now)):
             return self._promote_candidate(successor, state, now)
         if end := self._find_agreed_end(state, now):
             return end
@@ -398,7 +398,7 @@ class Handoff:
         elif candidates.is_active or state is State.DETACHED:
             self.deadline = now
 
-    def _find_punctual_first_job(self, now: float) -> JobProxy | None:
+    def _find_first_job_within_deadline(self, now: float) -> JobProxy | None:
         """Return the only job of an UNASSIGNED stream that no worker has failed, unless its answer is nearly due."""
         candidates = self._candidates
         if self._needed_since is None or len(candidates.jobs) != 1 or candidates.attempts.awaits_progress:
@@ -448,7 +448,7 @@ class Handoff:
         assert self._needed_since is not None
         return max(self._needed_since, self._stream.last_token_at or -inf)
 
-    def _review_progress(self, now: float) -> None:
+    def _record_new_tokens(self, now: float) -> None:
         if self._stream.next_offset > self._reviewed_offset:
             self._reviewed_offset = self._stream.next_offset
             is_proven = self._primary is not None and self._primary.is_proven
@@ -456,7 +456,7 @@ class Handoff:
             for worker_id, cause in causes.items():
                 self._context.histories.start_quarantine(worker_id, cause, now)
 
-    def _review_primary(self, state: State, now: float) -> None:
+    def _record_primary_failure(self, state: State, now: float) -> None:
         """A primary that never wrote is one more failed attempt."""
         primary, stream = self._primary, self._stream
         is_preemptible = stream.has_lent_slot or stream.next_offset == 0
@@ -486,25 +486,27 @@ class Handoff:
         """After failures, early tokens are also the only proof that a candidate works."""
         return rule.decodes_early and (self._context.config.early_decode or self._needs_competitors(now))
 
-    def _select_successor(self, fence: Fence, now: float) -> JobProxy | None:
+    def _select_successor(self, promotion: PromotionRule, now: float) -> JobProxy | None:
         jobs = (
-            job for job in self._candidates.jobs if job.is_accepted and now >= self._get_fence_time(fence, job, now)
+            job
+            for job in self._candidates.jobs
+            if job.is_accepted and now >= self._get_promotion_time(promotion, job, now)
         )
         return min(jobs, key=lambda job: (not job.has_early_tokens, job.ready_at), default=None)
 
-    def _get_fence_time(self, fence: Fence, candidate: JobProxy, now: float) -> float:
+    def _get_promotion_time(self, promotion: PromotionRule, candidate: JobProxy, now: float) -> float:
         primary, config = self._primary, self._context.config
-        if primary is None or fence is Fence.AT_ONCE:
+        if primary is None or promotion is PromotionRule.AT_ONCE:
             return -inf
-        if fence is Fence.NEVER:
+        if promotion is PromotionRule.NEVER:
             return inf
-        if fence is Fence.WHEN_AHEAD:
+        if promotion is PromotionRule.AFTER_EARLY_TOKENS:
             return -inf if candidate.has_early_tokens and primary.predict_wait_seconds(now) > _MIN_LEAD_SECONDS else inf
-        if fence is Fence.AFTER_DELAY and not primary.is_suspicion_confirmed(now):
+        if promotion is PromotionRule.AFTER_DELAY and not primary.is_suspicion_confirmed(now):
             return inf
         if not config.speculative_standby:
             return -inf
-        if fence is Fence.AFTER_DELAY:
+        if promotion is PromotionRule.AFTER_DELAY:
             stalled_since = self._get_progress_time() if primary.has_written else primary.condition_since
             factor = _LOSS_FENCE_FACTOR if self._context.directory.is_losing_workers(self._candidates.pool_key) else 1.0
             return max(candidate.ready_at, stalled_since + factor * config.fence_delay_seconds)

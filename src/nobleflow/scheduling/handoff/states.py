@@ -1,10 +1,10 @@
-"""The substates of a stream that is JOURNALING (streams/phases.py), and what its leader does in each.
+"""The substates of a stream that is JOURNALING (streams/leader/phases.py), and what its leader does in each.
 
 The primary is the job with the last epoch.
 
     From                    Event                                                  To
     any                     The stream enters or leaves JOURNALING                 PAUSED, or by the other rows
-    any with a fence rule   An accepted candidate meets the rule; ASSIGN proposed  COMMITTING
+    any that can promote    An accepted candidate meets the rule; ASSIGN proposed  COMMITTING
     COMMITTING              ASSIGN commits                                         STARTING
     STARTING                The primary's first token                              SERVING
     any with a primary      Its registry reports a condition                       STATE_BY_CONDITION
@@ -42,7 +42,7 @@ class State(IntEnum):
     FAILED = auto()
 
 
-class Fence(Enum):
+class PromotionRule(Enum):
     """When an accepted candidate gets the next epoch. A primary that may still deliver keeps its pay until then."""
 
     NEVER = auto()
@@ -51,14 +51,14 @@ class Fence(Enum):
     """Its prefill is about to end."""
     AFTER_DELAY = auto()
     """It is ready, and the stream has stalled for `fence_delay_seconds`."""
-    WHEN_AHEAD = auto()
+    AFTER_EARLY_TOKENS = auto()
     """It has early tokens while the primary is still far from its first."""
 
 
 class Rule(NamedTuple):
     priority: Priority | None
     """Of the search for candidates."""
-    fence: Fence
+    promotion: PromotionRule
     is_timed: bool = False
     """The time without an accepted candidate counts toward an interruption."""
     decodes_early: bool = False
@@ -66,18 +66,18 @@ class Rule(NamedTuple):
 
 
 RULES = {
-    State.PAUSED: Rule(None, Fence.NEVER),
-    State.UNASSIGNED: Rule(Priority.FIRST_WORKER, Fence.AT_ONCE, is_timed=True),
-    State.COMMITTING: Rule(None, Fence.NEVER),
-    State.STARTING: Rule(Priority.HANDOFF, Fence.WHEN_AHEAD, decodes_early=True),
-    State.SERVING: Rule(None, Fence.NEVER),
-    State.SLOW: Rule(Priority.OPTIONAL, Fence.WHEN_READY),
-    State.DEPARTING: Rule(Priority.HANDOFF, Fence.WHEN_READY),
-    State.BLOCKED: Rule(Priority.HANDOFF, Fence.WHEN_READY, decodes_early=True),
-    State.SUSPECTED: Rule(Priority.HANDOFF, Fence.AFTER_DELAY, is_timed=True, decodes_early=True),
-    State.DETACHED: Rule(None, Fence.NEVER),
-    State.UNREACHABLE: Rule(Priority.HANDOFF, Fence.NEVER, decodes_early=True),
-    State.FAILED: Rule(Priority.HANDOFF, Fence.AT_ONCE, is_timed=True, decodes_early=True),
+    State.PAUSED: Rule(None, PromotionRule.NEVER),
+    State.UNASSIGNED: Rule(Priority.FIRST_WORKER, PromotionRule.AT_ONCE, is_timed=True),
+    State.COMMITTING: Rule(None, PromotionRule.NEVER),
+    State.STARTING: Rule(Priority.HANDOFF, PromotionRule.AFTER_EARLY_TOKENS, decodes_early=True),
+    State.SERVING: Rule(None, PromotionRule.NEVER),
+    State.SLOW: Rule(Priority.OPTIONAL, PromotionRule.WHEN_READY),
+    State.DEPARTING: Rule(Priority.HANDOFF, PromotionRule.WHEN_READY),
+    State.BLOCKED: Rule(Priority.HANDOFF, PromotionRule.WHEN_READY, decodes_early=True),
+    State.SUSPECTED: Rule(Priority.HANDOFF, PromotionRule.AFTER_DELAY, is_timed=True, decodes_early=True),
+    State.DETACHED: Rule(None, PromotionRule.NEVER),
+    State.UNREACHABLE: Rule(Priority.HANDOFF, PromotionRule.NEVER, decodes_early=True),
+    State.FAILED: Rule(Priority.HANDOFF, PromotionRule.AT_ONCE, is_timed=True, decodes_early=True),
 }
 
 STATE_BY_CONDITION: dict[Condition, State] = {

@@ -95,7 +95,7 @@ class SlotAllocator:
             secret_id=session.connection.secret_id,
         )
 
-    def review_pools(self, now: float) -> None:
+    def check_pools(self, now: float) -> None:
         """Call it a few times a second."""
         directory = self._directory
         if now >= self._next_headroom_review_at:
@@ -104,7 +104,7 @@ class SlotAllocator:
                 pool.set_preceding_slot_count(directory.count_preceding_slots(key, self._local_id))
         for key, pool in directory.local_pools.items():
             loads_with_slots = iterate_loads(directory.list_peers_with_slots(key), key)
-            pool.review_fleet(directory.sum_peer_loads(key), directory.get_neighbor_loads(key), loads_with_slots, now)
+            pool.check_fleet(directory.sum_peer_loads(key), directory.get_neighbor_loads(key), loads_with_slots, now)
             for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)

@@ -260,8 +260,8 @@ class WorkerPool:
         if not self._grants_standbys or not self.slot_count:
             return StandbyThresholds()
         available_share = self.count_available_slots(Priority.STANDBY) / self.slot_count
-        lends_slot = self.lends_ordinary_slots and self._delay_budget >= 0
-        idle_share = self._idle_slot_count / self.slot_count if lends_slot else 0
+        is_slot_preemptible = self.lends_ordinary_slots and self._delay_budget >= 0
+        idle_share = self._idle_slot_count / self.slot_count if is_slot_preemptible else 0
         thresholds = compute_standby_thresholds(
             self.snapshot, self._config.warm_standby_seconds, available_share, idle_share
         )
@@ -287,7 +287,7 @@ class WorkerPool:
             self.unavailable_worker_count,
         )
 
-    def review_fleet(
+    def check_fleet(
         self,
         others: PoolLoad,
         neighbor_loads: Mapping[ProcessId, PoolLoad],

@@ -92,7 +92,7 @@ class FailureDetector:
         for job in self._worker.jobs.values():
             job.progress_at = now
 
-    def review_worker(self, step_seconds: float | None, now: float) -> None:
+    def check_worker(self, step_seconds: float | None, now: float) -> None:
         """End expired suspensions, and check each job's progress and the last period's time per decode step."""
         worker = self._worker
         if -inf < worker.backoff_until < now:
@@ -104,7 +104,7 @@ class FailureDetector:
                 self._jobs.send_report(job, now)
             else:
                 self._jobs.report_idle_job(job, now)
-        self._review_decode_speed(step_seconds, now)
+        self._check_decode_speed(step_seconds, now)
         worker.row.needs_review = worker.backoff_until > -inf or worker.is_slow or self._slow_review_count > 0
 
     def _needs_steps(self) -> bool:
@@ -119,7 +119,7 @@ class FailureDetector:
             return False
         return not job.is_accepted or late_seconds > worker.predict_longest_step_seconds()
 
-    def _review_decode_speed(self, step_seconds: float | None, now: float) -> None:
+    def _check_decode_speed(self, step_seconds: float | None, now: float) -> None:
         worker, was_slow, slow_step_seconds = self._worker, self._worker.is_slow, self._jobs.pool.slow_step_seconds
         if worker.slow_until < now or (step_seconds is not None and step_seconds < slow_step_seconds / 2):
             worker.slow_until = -inf

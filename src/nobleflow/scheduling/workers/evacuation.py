@@ -51,7 +51,7 @@ class Evacuation:
         self._quorum_lost_at = inf
         self._move_indexes = count()
 
-    def review_search(self, job: Job, now: float) -> None:
+    def check_search(self, job: Job, now: float) -> None:
         """`job` has no leader."""
         is_partitioned = self._reachability.has_unreachable_member(job.receipt)
         timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
@@ -59,7 +59,7 @@ class Evacuation:
         if has_timed_out or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             self._move_job(job, now)
 
-    def review_silent_leaders(self, read_at: float, now: float) -> None:
+    def check_silent_leaders(self, read_at: float, now: float) -> None:
         """Unless frames are still arriving late, a long silence is a partition and not congestion."""
         congestion, silent_since = self._membership.congestion, read_at - _MAX_LEADER_SILENCE_SECONDS
         if congestion.timeout_factor > 2 and congestion.delayed_at < silent_since:
@@ -67,7 +67,7 @@ class Evacuation:
                 if job.epoch:
                     self._move_job(job, now)
 
-    def review_quorum(
+    def check_quorum(
         self, sessions: Collection[WorkerSession], now: float, *, has_quorum: bool, is_in_minority: bool
     ) -> None:
         """No lease moves a worker without a job. It keeps its connection until another router accepts it."""

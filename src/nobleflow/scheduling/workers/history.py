@@ -16,7 +16,7 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.worker import MAX_JOBS
 from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
-from nobleflow.scheduling.workers.harm_limit import HarmLimit
+from nobleflow.scheduling.workers.backend_crash_limiter import BackendCrashLimiter
 from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator
 
 logger = logging.getLogger(__name__)
@@ -117,8 +117,8 @@ class HistoryTable:
         self._histories: OrderedDict[str, WorkerHistory] = OrderedDict()
         self.quarantine_counts: Counter[str] = Counter()
         """By cause, the quarantines that this process started."""
-        self.harm_limit = HarmLimit(membership)
-        self.permits = PermitCoordinator(outbox, membership, self.harm_limit)
+        self.crash_limiter = BackendCrashLimiter(membership)
+        self.permits = PermitCoordinator(outbox, membership, self.crash_limiter)
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
 
     def get_history(self, worker_id: str) -> WorkerHistory:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from nobleflow.cluster.interface import MembershipView, Peer
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.scheduling.workers.harm_limit import MAX_HARMED_WORKERS, HarmLimit
+from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS, BackendCrashLimiter
 
 WORKERS_PER_PERMIT = 20
 """So one wallet's unaccepted prompts endanger at most 5% of a model's workers."""
@@ -82,10 +82,10 @@ class _Queue:
 
 
 class PermitCoordinator:
-    def __init__(self, outbox: Outbox, membership: MembershipView, harm_limit: HarmLimit) -> None:
+    def __init__(self, outbox: Outbox, membership: MembershipView, crash_limiter: BackendCrashLimiter) -> None:
         self.outbox = outbox
         self._membership = membership
-        self._harm_limit = harm_limit
+        self._crash_limiter = crash_limiter
         self._peers: Sequence[Peer] | None = None
         self._process_ids: list[ProcessId] = []
         self._leases: dict[str, _Lease] = {}
@@ -137,7 +137,9 @@ class PermitCoordinator:
         request = lease.request
         del self._leases[request.receipt]
         if lease.harmed_worker_ids:
-            self._harm_limit.record_harm(request.wallet_id, request.request_bytes, sorted(lease.harmed_worker_ids), now)
+            self._crash_limiter.record_harm(
+                request.wallet_id, request.request_bytes, sorted(lease.harmed_worker_ids), now
+            )
         queue = self._queues[request.wallet_id, request.pool_key]
         queue.granted.pop(request.receipt, None)
         queue.waiting.pop(request.receipt, None)
@@ -157,7 +159,7 @@ class PermitCoordinator:
 
     def _send_reply(self, lease: _Lease, queue: _Queue, now: float) -> None:
         request = lease.request
-        worker_ids = self._harm_limit.find_worker_ids(request.wallet_id, request.request_bytes, now)
+        worker_ids = self._crash_limiter.find_worker_ids(request.wallet_id, request.request_bytes, now)
         state: PermitState = "granted" if request.receipt in queue.granted else "waiting"
         # The two counts are not added, because the next worker may still disprove the request's own reports.
         if max(len(worker_ids), len(lease.harmed_worker_ids)) >= MAX_HARMED_WORKERS:

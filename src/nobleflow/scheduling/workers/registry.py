@@ -11,7 +11,7 @@ from nobleflow.cluster.router_urls import RouterUrls
 from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
-from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, review_workers
+from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, check_workers
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -50,10 +50,10 @@ from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.evacuation import Evacuation
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
-from nobleflow.scheduling.workers.guests import GuestTable
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
 from nobleflow.scheduling.workers.silence import SilenceReview
+from nobleflow.scheduling.workers.unserved_models import UnservedModelWorkers
 
 _DISCONNECT_SILENCE_SECONDS = 10.0
 _MOVE_INTERVAL_SECONDS = 1.0
@@ -89,7 +89,7 @@ class WorkerRegistry:
         }
         self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
         """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
-        self._guests = GuestTable(membership, context.histories, self.move_worker, random)
+        self._guests = UnservedModelWorkers(membership, context.histories, self.move_worker, random)
         self.directory = PoolDirectory(self.pools, membership)
         self._router_urls = {
             pool: RouterUrls(info, membership, pool.key or None, random)
@@ -279,8 +279,8 @@ class WorkerRegistry:
                     session.connection.send_frame(Rejected("a report is malformed", is_permanent=False))
                     self.close_session(session, keeps_jobs=False)
 
-    def _review_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
-        session.detector.review_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
+    def _check_session(self, session: WorkerSession, step_microseconds: int, read_at: float, now: float) -> None:
+        session.detector.check_worker(None if step_microseconds == NO_SAMPLE else step_microseconds / 1e6, now)
         if self._get_router_urls(session).is_outdated(session.advertised_urls):
             self._send_welcome(session)
         row = session.worker.row
@@ -294,10 +294,10 @@ class WorkerRegistry:
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
         self.parse_reports()
-        self._context.histories.harm_limit.apply_announcements(now)
+        self._context.histories.crash_limiter.apply_announcements(now)
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
         ping_sequence = compute_ping_sequence(now)
-        for kind, handle, value in list_events(review_workers(workers.rows, jobs.rows, read_at, now)):
+        for kind, handle, value in list_events(check_workers(workers.rows, jobs.rows, read_at, now)):
             session = workers.get_owner(handle)
             if kind == ReviewEvent.PING:
                 session.send_ping(ping_sequence, REPORT_INTERVAL_SECONDS if value else PING_INTERVAL_SECONDS, now)
@@ -306,16 +306,16 @@ class WorkerRegistry:
                 if session.worker.is_silent and session.worker.jobs:
                     self._silences.add_session(session)
             else:
-                self._review_session(session, value, read_at, now)
+                self._check_session(session, value, read_at, now)
         for job in self._context.leases.check_timeouts(now):
             self._renew_lease(self._get_session(job), job, now)
         self._silences.confirm_silences(self.sessions.values(), now)
-        self._evacuation.review_silent_leaders(read_at, now)
+        self._evacuation.check_silent_leaders(read_at, now)
         if not self.slots.is_draining:
-            self._evacuation.review_quorum(
+            self._evacuation.check_quorum(
                 self.sessions.values(), now, has_quorum=self.accepts_workers, is_in_minority=self.is_in_minority
             )
-        for session in self._guests.review_sessions(self.sessions, now):
+        for session in self._guests.check_sessions(self.sessions, now):
             self.close_session(session, keeps_jobs=True)
 
     def handle_stall(self, now: float) -> None:
@@ -342,4 +342,4 @@ class WorkerRegistry:
         if not self._context.leases.skip_renewal(job.lease, now):
             session.jobs.send_report(job, now)
         if job.lease.source_id is None and job.is_prepared:
-            self._evacuation.review_search(job, now)
+            self._evacuation.check_search(job, now)

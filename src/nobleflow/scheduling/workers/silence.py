@@ -23,7 +23,7 @@ class SilenceReview:
             return
         pending = [session for session in self._sessions if not session.is_closed and session.worker.is_silent]
         self._sessions = {}
-        witness_heard_at = _find_witness_time(sessions, [session.worker for session in pending])
+        witness_heard_at = _find_last_healthy_worker_time(sessions, [session.worker for session in pending])
         for session in pending:
             worker = session.worker
             is_confirmed = (
@@ -38,7 +38,7 @@ class SilenceReview:
                 self._sessions[session] = None
 
 
-def _find_witness_time(sessions: Collection[WorkerSession], silent_workers: list[WorkerState]) -> float:
+def _find_last_healthy_worker_time(sessions: Collection[WorkerSession], silent_workers: list[WorkerState]) -> float:
     """Return when a worker was last heard that did not fall silent with the others, or any time that confirms all."""
     first_heard_at = min((worker.row.heard_at for worker in silent_workers), default=0.0)
     last_suspected_at = max((worker.suspected_at for worker in silent_workers), default=0.0)

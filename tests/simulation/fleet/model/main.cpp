@@ -44,7 +44,7 @@ void run_command(const std::string& command) {
   if (command == "review") {
     simulation.is_alarm = read_integer();
     bool grants_standbys = read_integer(), lends_ordinary_slots = read_integer();
-    simulation.review_pools(grants_standbys, lends_ordinary_slots);
+    simulation.check_pools(grants_standbys, lends_ordinary_slots);
     std::printf("tokens %.0f\n", simulation.token_count);
     return;
   }

@@ -44,7 +44,7 @@ struct Simulation {
     add_job(*worker, stream, ADMISSION_SECONDS, false);
   }
 
-  void review_pools(bool grants_standbys, bool lends_ordinary_slots) {
+  void check_pools(bool grants_standbys, bool lends_ordinary_slots) {
     bool has_standby_slots = false;
     for (Worker& worker : workers) {
       decode_tokens(worker);

@@ -1,0 +1,1 @@
+"""The items that outlive a segment's log, and their repair."""

@@ -1,0 +1,130 @@
+"""The work of the archive queue: deletions, archives, snapshots and the catalog, in an order that survives a crash."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+
+from nobleflow.journal.archive.archive_file import Archive
+from nobleflow.journal.consensus.health import MonitoredStorage
+from nobleflow.journal.deletion.erasures import NO_ERASURES, Erasures
+from nobleflow.journal.storage.catalog import CATALOG_NAME, Catalog, encode_catalog
+from nobleflow.journal.storage.interface import DeleteFile, ReplaceFile, StorageOperation
+from nobleflow.journal.storage.snapshot import Snapshot, encode_snapshot, get_snapshot_name
+from nobleflow.journal.storage.write_ahead_log import WriteAheadLog
+from nobleflow.protocol.identifiers import SegmentId
+
+
+@dataclass(slots=True)
+class _Batch:
+    """Nothing is marked as done until the whole batch has succeeded."""
+
+    deleted_names: list[str] = field(default_factory=list)
+    finished_segment_ids: list[SegmentId] = field(default_factory=list)
+    """Segments whose logs and snapshots can go once the catalog is durable."""
+    has_catalog: bool = False
+    erasures: dict[SegmentId, Erasures] = field(default_factory=dict)
+    closed_ids: set[SegmentId] = field(default_factory=set)
+    writes: list[tuple[Archive, int, int]] = field(default_factory=list)
+    snapshots: dict[SegmentId, tuple[ReplaceFile, Callable[[bool], None]]] = field(default_factory=dict)
+
+
+class ArchiveWriter:
+    def __init__(self, storage: MonitoredStorage, catalog: Catalog, write_ahead_log: WriteAheadLog) -> None:
+        self.durable_erasures = dict(catalog.erasures)
+        self.durable_closed_ids = _find_closed_ids(catalog)
+        """The segments whose close marker and archive index are on the disk."""
+        self.peer_erasures: dict[SegmentId, Erasures] = {}
+        """What other holders have reported as durable."""
+        self._storage = storage
+        self._catalog = catalog
+        self._write_ahead_log = write_ahead_log
+        self._pending = _Batch()
+        self._submitted = _Batch()
+        self._has_failed = False
+
+    def delete_files(self, names: Iterable[str]) -> None:
+        self._pending.deleted_names += names
+
+    def write_catalog(self) -> None:
+        self._pending.has_catalog = True
+
+    def write_snapshot(self, snapshot: Snapshot, parts: list[bytes], callback: Callable[[bool], None]) -> None:
+        """`callback` gets whether the file is durable. A failed snapshot is not retried."""
+        operation = ReplaceFile(get_snapshot_name(snapshot.segment_id), partial(encode_snapshot, snapshot, parts))
+        self._pending.snapshots[snapshot.segment_id] = operation, callback
+
+    def finish_segment(self, segment_id: SegmentId) -> None:
+        """Write the catalog, and then release the segment's log and snapshot."""
+        self._pending.snapshots.pop(segment_id, None)
+        self._pending.finished_segment_ids.append(segment_id)
+        self.write_catalog()
+
+    def release_log(self, segment_id: SegmentId) -> None:
+        self._write_ahead_log.release_segment(segment_id)
+        self.delete_files([get_snapshot_name(segment_id)])
+
+    def is_releasing(self, segment_id: SegmentId) -> bool:
+        return segment_id in self._pending.finished_segment_ids or segment_id in self._submitted.finished_segment_ids
+
+    def has_urgent_write(self) -> bool:
+        return self._pending.has_catalog or bool(self._pending.snapshots)
+
+    def start_write(self, archives: Iterable[Archive], min_append_bytes: int) -> None:
+        """Deletions go first, so that they work on a full disk.
+
+        Snapshots and the catalog follow the archive bytes that they refer to. Items are overwritten only after the
+        catalog that lists them as erased or names their new index, or the next boot would take them for corrupt.
+        After a failed batch, erased items are overwritten first, because a full disk takes no new catalog. The next
+        boot then asks its peers for them, and gets the erasures. So a deleted item waits until a peer has the deletion.
+
+        Each file costs a sync, so an open segment, whose log has the same items, collects `min_append_bytes` first.
+        """
+        if not self._storage.can_submit("archive"):
+            return
+        batch = self._pending
+        deletions: list[StorageOperation] = [DeleteFile(name) for name in dict.fromkeys(batch.deleted_names)]
+        operations: list[StorageOperation] = []
+        erasing_operations: list[StorageOperation] = []
+        for archive in archives:
+            is_referenced = archive.segment_id in self._catalog.markers or archive.segment_id in batch.snapshots
+            if len(archive.buffer) <= (0 if is_referenced else min_append_bytes) and not archive.has_obsolete_bytes():
+                continue
+            if self._has_failed:
+                expired = Erasures(expired=self._catalog.erasures.get(archive.segment_id, NO_ERASURES).expired)
+                reported = self.peer_erasures.get(archive.segment_id, NO_ERASURES)
+                deletions += archive.build_early_erasing_operations(expired | reported)
+            erasures = archive.build_erasing_operations()
+            operations += archive.build_operations()
+            erasing_operations += erasures
+            batch.writes.append((archive, len(archive.buffer), len(erasures)))
+        operations += [operation for operation, _ in batch.snapshots.values()]
+        if batch.has_catalog:
+            batch.erasures, content = dict(self._catalog.erasures), encode_catalog(self._catalog)
+            batch.closed_ids = _find_closed_ids(self._catalog)
+            operations.append(ReplaceFile(CATALOG_NAME, lambda: content))
+        if deletions or operations or erasing_operations:
+            self._submitted, self._pending = batch, _Batch()
+            self._storage.submit_operations("archive", deletions + operations + erasing_operations)
+
+    def finish_write(self, *, is_successful: bool) -> None:
+        batch, self._submitted = self._submitted, _Batch()
+        self._has_failed = not is_successful
+        if is_successful:
+            for archive, size_bytes, erasing_operation_count in batch.writes:
+                archive.finish_write(size_bytes, erasing_operation_count)
+            if batch.has_catalog:
+                self.durable_erasures, self.durable_closed_ids = batch.erasures, batch.closed_ids
+        else:
+            self._pending.deleted_names += dict.fromkeys(batch.deleted_names)
+            self._pending.finished_segment_ids += batch.finished_segment_ids
+            self._pending.has_catalog |= batch.has_catalog
+        for segment_id in batch.finished_segment_ids:
+            # On a full disk, the log of an expired segment may hold the space that its tombstone needs.
+            if is_successful or segment_id in self._catalog.tombstones or segment_id in self._catalog.departures:
+                self.release_log(segment_id)
+        for _, callback in batch.snapshots.values():
+            callback(is_successful)
+
+
+def _find_closed_ids(catalog: Catalog) -> set[SegmentId]:
+    return {segment_id for segment_id, marker in catalog.markers.items() if marker.index_location}

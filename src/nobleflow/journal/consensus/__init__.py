@@ -1,0 +1,1 @@
+"""The replication of an open segment: terms, elections, members and recovery."""

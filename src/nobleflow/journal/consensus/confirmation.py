@@ -1,0 +1,90 @@
+"""What the ledger has said about a replica's configuration (restart rule 10). See journal/ledger-confirmation.md."""
+
+import logging
+from collections.abc import Callable
+from math import inf
+
+from nobleflow.journal.consensus.health import RunningClock
+from nobleflow.journal.consensus.voter_configuration import (
+    VoterConfiguration,
+    decode_configuration,
+    encode_configuration,
+)
+from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.ledger import MAX_CONFIGURATION_BYTES, RecordGeneration, SegmentRecord
+
+logger = logging.getLogger(__name__)
+
+REFUSAL_TIMEOUT_SECONDS = 10.0
+"""A copy that the ledger has refused for this long delays neither readiness nor a drain."""
+
+GenerationRecorder = Callable[[RecordGeneration, Callable[[SegmentRecord], None]], None]
+"""As `LedgerPort.record_generation`."""
+
+
+class LedgerConfirmation:
+    """One question to the ledger. A replica creates another for each generation and each recovery.
+
+    It does not keep the log, because the ledger's client keeps its callbacks for the length of an outage.
+    """
+
+    def __init__(
+        self, segment_id: SegmentId, configuration: VoterConfiguration, clock: RunningClock, *, is_recovering: bool
+    ) -> None:
+        self._segment_id = segment_id
+        self._configuration = configuration
+        self._clock = clock
+        self._is_due = is_recovering or configuration.generation > 0
+        self._is_pending = False
+        self._record: SegmentRecord | None = None
+        self._answered_at = self._refused_at = inf
+        self.is_recorded = configuration.generation == 0
+        """The ledger has this configuration, which for generation 0 follows from the segment id."""
+        self.is_confirmed = False
+        """It is also the latest, and the segment is neither revoked nor expired without an open reservation."""
+        self.later_configuration: VoterConfiguration | None = None
+        self.is_past_retention = False
+        """Two answers, `retention_seconds` apart, found no open reservation in the segment."""
+
+    def submit_generation(self, record: GenerationRecorder, retention_seconds: float, *, is_obsolete: bool) -> None:
+        """Ask once. For an obsolete or expired segment, also count the reservations every `retention_seconds`."""
+        answer = self._record
+        counts_reservations = is_obsolete or (answer is not None and answer.is_expired)
+        is_count_due = counts_reservations and (
+            answer is None or answer.open_count is None or self._clock.now >= self._answered_at + retention_seconds
+        )
+        if self._is_pending or not (self._is_due or is_count_due):
+            return
+        self._is_due, self._is_pending = False, True
+        data = encode_configuration(self._configuration)
+        # After about 100 different members, the ledger gets only the number, and the members tell each other the rest.
+        data = data if len(data) <= MAX_CONFIGURATION_BYTES else b""
+        operation = RecordGeneration(self._segment_id, self._configuration.generation, data, counts_reservations)
+        record(operation, self._receive_record)
+
+    def has_refusal_timed_out(self) -> bool:
+        return self._clock.now >= self._refused_at + REFUSAL_TIMEOUT_SECONDS
+
+    def _receive_record(self, record: SegmentRecord) -> None:
+        previous, self._record, self._answered_at, self._is_pending = self._record, record, self._clock.now, False
+        own, recorded = (
+            self._configuration,
+            decode_configuration(record.configuration) if record.configuration else None,
+        )
+        is_latest = record.generation == own.generation and recorded in (None, own)
+        self.is_recorded |= is_latest
+        self.is_confirmed = is_latest and not record.is_revoked and (not record.is_expired or bool(record.open_count))
+        self.later_configuration = recorded if record.generation > own.generation else None
+        self.is_past_retention = previous is not None and previous.open_count == record.open_count == 0
+        if self.is_confirmed:
+            self._refused_at = inf
+        elif self._refused_at == inf and not (record.is_expired and record.open_count is None):
+            self._refused_at = self._clock.now
+            fields = {
+                "segment_id": self._segment_id.hex(),
+                "generation": own.generation,
+                "recorded_generation": record.generation,
+                "is_revoked": record.is_revoked,
+                "is_expired": record.is_expired,
+            }
+            logger.info("ledger did not confirm a segment", extra=fields)

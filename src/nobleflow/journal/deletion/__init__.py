@@ -1,0 +1,1 @@
+"""The deletion of single items, and the expiry of whole segments."""

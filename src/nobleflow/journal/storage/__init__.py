@@ -1,0 +1,1 @@
+"""The journal's files and their formats."""

@@ -1,0 +1,54 @@
+"""The file that replaces the applied entries of an open segment. It is replaced atomically."""
+
+from itertools import accumulate, pairwise
+from zlib import crc32
+
+import msgspec
+
+from nobleflow.journal.messages import LogPrefix
+from nobleflow.journal.storage.records import (
+    FILE_HEADER_BYTES,
+    add_checksum,
+    check_format_version,
+    encode_file_header,
+    remove_checksum,
+)
+from nobleflow.protocol.identifiers import SegmentId
+
+SNAPSHOT_SUFFIX = ".snapshot"
+
+_SIZE_BYTES = 4
+
+
+class Snapshot(msgspec.Struct, array_like=True):
+    segment_id: SegmentId
+    prefix: LogPrefix
+    state_record: bytes
+    """The member's newest state record, so that the segment needs no log file at all."""
+    term: int
+    archive_index: bytes
+    archive_bytes: int
+
+
+def get_snapshot_name(segment_id: SegmentId) -> str:
+    return segment_id.hex() + SNAPSHOT_SUFFIX
+
+
+def encode_snapshot(snapshot: Snapshot, parts: list[bytes]) -> bytes:
+    """`parts` are the observer's state. This runs on a storage thread, and copies them without holding the GIL."""
+    body = b"".join(parts)
+    head = add_checksum(msgspec.msgpack.encode((snapshot, list(map(len, parts)), crc32(body))))
+    return b"".join([encode_file_header(), len(head).to_bytes(_SIZE_BYTES, "little"), head, body])
+
+
+def decode_snapshot(name: str, data: bytes) -> tuple[Snapshot, list[bytes]] | None:
+    """Return None if `data` is corrupt."""
+    check_format_version(name, data)
+    head_offset = FILE_HEADER_BYTES + _SIZE_BYTES
+    body_offset = head_offset + int.from_bytes(data[FILE_HEADER_BYTES:head_offset], "little")
+    if (head := remove_checksum(data[head_offset:body_offset])) is None:
+        return None
+    snapshot, part_sizes, checksum = msgspec.msgpack.decode(head, type=tuple[Snapshot, list[int], int])
+    if crc32(memoryview(data)[body_offset:]) != checksum:
+        return None
+    return snapshot, [data[start:end] for start, end in pairwise(accumulate(part_sizes, initial=body_offset))]

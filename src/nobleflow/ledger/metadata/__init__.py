@@ -1,0 +1,1 @@
+"""What the ledger stores for the cluster besides money: fences and revocations."""

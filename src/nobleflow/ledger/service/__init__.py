@@ -1,0 +1,1 @@
+"""The process that applies the rules to batches of operations."""

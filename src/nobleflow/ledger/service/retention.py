@@ -1,0 +1,185 @@
+"""Counts the ledger's running time, merges old partitions, and exports and deletes those past the retention period.
+
+A partition is exported only when it cannot change any more: it lies before `Totals.expired_before`, so it gets no new
+receipt, and it has no open reservation.
+"""
+
+import asyncio
+import contextlib
+import gzip
+import hashlib
+import logging
+import tempfile
+import time
+import zlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from nobleflow.ledger.service.scans import describe_receipts
+from nobleflow.ledger.state import (
+    PARTITION_SECONDS,
+    LedgerState,
+    ReceiptRecord,
+    StateKeys,
+    get_partition_range,
+)
+from nobleflow.ledger.storage.interface import (
+    RECEIPT_COLUMNS,
+    ConstraintError,
+    LedgerStorage,
+    Query,
+    StorageUnavailableError,
+)
+from nobleflow.ledger.wallets.expiry_rules import RUNNING_TIME_STEP_SECONDS, advance_expiry
+from nobleflow.network.files import sync_path
+
+DEFAULT_RETENTION_DAYS = 7
+CHECK_INTERVAL_SECONDS = 600
+MIN_MERGE_RETRY_SECONDS = 0.25
+MAX_MERGE_RETRY_SECONDS = 60.0
+EXPORT_PAGE_ROWS = 500
+EXPORT_INTERVAL_SECONDS = 0.005
+"""Between pages, so that the export leaves the event loop to the writer most of the time."""
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class RetentionPolicy:
+    retention_seconds: int
+    export_directory: Path
+
+
+async def count_running_time(storage: LedgerStorage, write_lock: asyncio.Lock) -> None:
+    """Run until cancelled. Each step starts from the stored value, so several services count a second only once."""
+    running_seconds = 0
+
+    def raise_running_time(state: LedgerState) -> int:
+        state.totals.running_seconds = max(state.totals.running_seconds, running_seconds)
+        return state.totals.running_seconds
+
+    while True:
+        with contextlib.suppress(StorageUnavailableError):  # The service's next batch reports it.
+            async with write_lock:
+                stored_seconds = await storage.run_transaction(StateKeys(), raise_running_time)
+            running_seconds = stored_seconds + RUNNING_TIME_STEP_SECONDS
+        await asyncio.sleep(RUNNING_TIME_STEP_SECONDS)
+
+
+async def enforce_retention(storage: LedgerStorage, policy: RetentionPolicy, write_lock: asyncio.Lock) -> None:
+    """Run until cancelled. `write_lock` is held by whoever calls `storage.run_transaction`."""
+    while True:
+        try:
+            await expire_partitions(storage, policy.retention_seconds, write_lock)
+            await delete_expired_partitions(storage, policy.export_directory)
+        except (StorageUnavailableError, OSError) as error:
+            logger.warning("retention pass failed", extra={"reason": str(error)})
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+async def merge_old_partitions(storage: LedgerStorage) -> None:
+    """Run until cancelled. An audit or a backup makes a pass fail, and each such pass delays the writer briefly."""
+    retry_seconds = MIN_MERGE_RETRY_SECONDS
+    while True:
+        try:
+            await storage.merge_partitions()
+        except (StorageUnavailableError, ConstraintError) as error:
+            logger.warning("partitions not merged", extra={"reason": str(error)})
+            await asyncio.sleep(retry_seconds)
+            retry_seconds = min(2 * retry_seconds, MAX_MERGE_RETRY_SECONDS)
+        else:
+            retry_seconds = MIN_MERGE_RETRY_SECONDS
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+async def expire_partitions(storage: LedgerStorage, retention_seconds: int, write_lock: asyncio.Lock) -> None:
+    (rows,) = await storage.read_snapshot(Query("SELECT partition_time, written_at FROM partitions"))
+
+    def expire_idle_partitions(state: LedgerState) -> None:
+        partitions = {row[0]: row[1] for row in rows} | state.partitions  # The latter has the writes since the read.
+        advance_expiry(state.totals, partitions.items(), retention_seconds, time.time())
+
+    async with write_lock:
+        await storage.run_transaction(StateKeys(), expire_idle_partitions)
+
+
+async def delete_expired_partitions(storage: LedgerStorage, export_directory: Path) -> None:
+    sql = f"""SELECT partition_time FROM partitions
+              WHERE partition_time + {PARTITION_SECONDS} <= (SELECT max(expired_before) FROM totals)
+              ORDER BY partition_time"""
+    (partitions,) = await storage.read_snapshot(Query(sql))
+    for (partition_time,) in partitions:
+        await _delete_partition(storage, partition_time, export_directory)
+
+
+async def _delete_partition(storage: LedgerStorage, partition_time: int, export_directory: Path) -> None:
+    partition_rows, ((open_count, settled_count),) = await storage.read_snapshot(
+        Query("SELECT is_exported FROM partitions WHERE partition_time = $1", (partition_time,)),
+        Query(
+            """SELECT count(*) FILTER (WHERE state = 'reserved'), count(*) FILTER (WHERE state = 'settled')
+               FROM all_receipts WHERE receipt >= $1 AND receipt < $2""",
+            get_partition_range(partition_time),
+        ),
+    )
+    if not partition_rows:
+        return  # Another service deleted it.
+    hour = f"{datetime.fromtimestamp(partition_time, UTC):%Y-%m-%dT%H}"
+    if open_count:
+        logger.warning("expired partition has open reservations", extra={"hour": hour, "open_count": open_count})
+        return
+    ((is_exported,),) = partition_rows
+    if settled_count and not is_exported:
+        pages = _read_settled_receipts(storage, partition_time, settled_count)
+        await _write_export(export_directory / f"receipts-{hour}.jsonl.gz", pages)
+    await storage.delete_partition(partition_time)
+    logger.info("partition exported and deleted", extra={"hour": hour, "receipt_count": settled_count})
+
+
+async def _read_settled_receipts(storage: LedgerStorage, partition_time: int, row_count: int) -> AsyncIterator[bytes]:
+    """Yield pages of JSON lines that hold exactly `row_count` receipts."""
+    encoder = msgspec.json.Encoder()
+    after, end = get_partition_range(partition_time)
+    sql = f"""SELECT {RECEIPT_COLUMNS} FROM all_receipts WHERE receipt > $1 AND receipt < $2 AND state = 'settled'
+              ORDER BY receipt LIMIT {EXPORT_PAGE_ROWS}"""
+    while row_count:
+        (rows,) = await storage.read_snapshot(Query(sql, (after, end)))
+        if not rows:
+            raise StorageUnavailableError(f"{partition_time=} was deleted with {row_count=} still to export")
+        infos = await describe_receipts(storage, [ReceiptRecord(*row) for row in rows])
+        yield encoder.encode_lines(map(msgspec.structs.asdict, infos))
+        row_count -= len(rows)
+        after = rows[-1][0]
+        await asyncio.sleep(EXPORT_INTERVAL_SECONDS)
+
+
+async def _write_export(path: Path, pages: AsyncIterator[bytes]) -> None:
+    """Create `path` atomically and durably."""
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=".partial-") as temporary_directory:
+        temporary_path = Path(temporary_directory, path.name)
+        with gzip.open(temporary_path, "wb", compresslevel=3) as file:
+            async for page in pages:
+                await asyncio.to_thread(file.write, page)
+        await asyncio.to_thread(sync_path, temporary_path)
+        temporary_path.replace(await asyncio.to_thread(_select_export_path, path, temporary_path))
+    for directory in (path.parent, path.parent.parent):
+        await asyncio.to_thread(sync_path, directory)
+
+
+def _select_export_path(path: Path, new_export: Path) -> Path:
+    """A restored ledger exports an hour again, with other receipts. That export is named after its content."""
+    if not path.exists() or (digest := _compute_export_digest(new_export)) == _compute_export_digest(path):
+        return path
+    return path.with_name(path.name.replace(".", f"-{digest}.", 1))
+
+
+def _compute_export_digest(path: Path) -> str:
+    with gzip.open(path) as file:
+        try:
+            return hashlib.file_digest(file, "sha256").hexdigest()[:16]
+        except (gzip.BadGzipFile, EOFError, zlib.error):
+            return "damaged"

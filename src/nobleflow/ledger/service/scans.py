@@ -1,0 +1,120 @@
+"""Reads that run beside the writer."""
+
+import asyncio
+from collections.abc import Sequence
+
+from nobleflow.ledger.rules import describe_receipt
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
+from nobleflow.ledger.storage.interface import (
+    MAX_LIST_DELAY_SECONDS,
+    RECEIPT_COLUMNS,
+    LedgerStorage,
+    Query,
+    Row,
+    build_filtered_query,
+)
+from nobleflow.ledger.wallets.audit import audit_ledger
+from nobleflow.ledger.wallets.refund_rows import get_refund_range, load_refunds
+from nobleflow.ledger.wallets.self_dealing import list_self_dealing
+from nobleflow.ledger.wallets.transfer_rules import build_worker_account
+from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
+from nobleflow.protocol.ledger import (
+    Audit,
+    ListReceipts,
+    ListSelfDealing,
+    ListTransfers,
+    ListWorkerAccounts,
+    OperationError,
+    ReceiptInfo,
+    ReceiptPage,
+    Result,
+    ScanOperation,
+    Transfer,
+    TransferPage,
+    WorkerAccountList,
+)
+
+MAX_CONCURRENT_REPORTS = 3
+"""Less than a storage's scan connections, so that slow reports never delay the retention."""
+
+
+class Scanner:
+    def __init__(self, storage: LedgerStorage) -> None:
+        self._storage = storage
+        self._report_slots = asyncio.Semaphore(MAX_CONCURRENT_REPORTS)
+
+    async def run_scan(self, operation: ScanOperation) -> Result:
+        timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts) else None
+        try:
+            async with asyncio.timeout(timeout_seconds), self._report_slots:
+                match operation:
+                    case ListReceipts():
+                        return await _list_receipts(self._storage, operation)
+                    case ListTransfers():
+                        return await _list_transfers(self._storage, operation)
+                    case ListWorkerAccounts():
+                        return await _list_worker_accounts(self._storage, operation)
+                    case ListSelfDealing():
+                        return await list_self_dealing(self._storage, operation)
+                    case Audit():
+                        await self._storage.compare_copies()
+                        return await audit_ledger(self._storage)
+        except TimeoutError:
+            return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
+
+
+async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> ReceiptPage:
+    """Only the primary key has an index, and its order is that of the segments. So its page gives a range to sort."""
+    states = "'reserved'" if operation.only_open else "'reserved', 'settled'"
+    selection = f"SELECT list_time, {RECEIPT_COLUMNS} FROM all_receipts WHERE state IN ({states})"
+    filters: dict[str, object] = {"wallet_id =": operation.wallet_id, "worker_id =": operation.worker_id}
+    if operation.before:
+        before = decode_receipt(operation.before)
+        (rows,) = await storage.read_snapshot(Query("SELECT list_time FROM all_receipts WHERE receipt = $1", (before,)))
+        before_time = rows[0][0] if rows else get_segment_time(before)
+        filters |= {"receipt <": get_time_bound(before_time + 1), "(list_time, receipt) <": (before_time, before)}
+
+    async def read_page(since: int, order: str) -> Sequence[Row]:
+        period = {"receipt >=": get_time_bound(since - MAX_LIST_DELAY_SECONDS), "list_time >=": since}
+        return (await storage.read_snapshot(build_filtered_query(selection, filters | period, order, operation.limit)))[
+            0
+        ]
+
+    rows = await read_page(operation.since, "receipt DESC")
+    if len(rows) == operation.limit:
+        rows = await read_page(min(row[0] for row in rows), "list_time DESC, receipt DESC")
+    rows = sorted(map(tuple, rows), reverse=True)
+    return ReceiptPage(await describe_receipts(storage, [ReceiptRecord(*row[1:]) for row in rows]))
+
+
+async def describe_receipts(storage: LedgerStorage, records: Sequence[ReceiptRecord]) -> list[ReceiptInfo]:
+    """Read the refunds of `records` in one query."""
+    state = LedgerState()
+    if receipts := sorted(record.receipt for record in records if record.charged):
+        filters: dict[str, object] = {
+            "transfer_id >=": get_refund_range(receipts[0])[0],
+            "transfer_id <=": get_refund_range(receipts[-1])[1],
+            "account_id IN": tuple({record.wallet_id for record in records}),
+        }
+        selection = "SELECT transfer_id, amount FROM transfers WHERE kind = 'receipt_refund'"
+        load_refunds(state, *await storage.read_snapshot(build_filtered_query(selection, filters, "transfer_id")))
+    return [describe_receipt(state, record) for record in records]
+
+
+async def _list_transfers(storage: LedgerStorage, operation: ListTransfers) -> TransferPage:
+    selection = f"SELECT {', '.join(Transfer.__struct_fields__)} FROM transfers WHERE true"
+    filters: dict[str, object] = {
+        "sequence <": operation.before,
+        "account_id =": operation.account_id,
+        "kind =": operation.kind,
+    }
+    (rows,) = await storage.read_snapshot(build_filtered_query(selection, filters, "sequence DESC", operation.limit))
+    return TransferPage([Transfer(*row) for row in rows])
+
+
+async def _list_worker_accounts(storage: LedgerStorage, operation: ListWorkerAccounts) -> WorkerAccountList:
+    sql = """SELECT worker_id, sum(earned), max(paid_out), max(clawed_back), sum(handoff_count)
+             FROM earnings LEFT JOIN withdrawals USING (worker_id)
+             WHERE worker_id > $1 GROUP BY worker_id ORDER BY worker_id LIMIT $2"""
+    (rows,) = await storage.read_snapshot(Query(sql, (operation.after or "", operation.limit)))
+    return WorkerAccountList([build_worker_account(row[0], *(int(value or 0) for value in row[1:])) for row in rows])

@@ -1,0 +1,62 @@
+"""Applies the rules to a list of operations in one transaction."""
+
+import logging
+import os
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from nobleflow.ledger.rules import apply_operation, collect_keys
+from nobleflow.ledger.state import LedgerState, StateChanges, Totals
+from nobleflow.ledger.storage.interface import ConstraintError, LedgerStorage
+from nobleflow.ledger.wallets.expiry_rules import compute_receipt_time
+from nobleflow.protocol.ledger import CommitMarker, OperationError, Result, TransactionOperation
+
+logger = logging.getLogger(__name__)
+
+
+class Commit(NamedTuple):
+    results: list[Result]
+    """In the order of the operations."""
+    totals: Totals | None = None
+    """None if the transaction was rolled back."""
+    marker: CommitMarker | None = None
+    """None if it stored nothing."""
+
+
+class LocalWriter:
+    """Runs the rules in this process."""
+
+    def __init__(self, storage: LedgerStorage) -> None:
+        self._storage = storage
+        self._marker = CommitMarker(os.urandom(8), 0)
+
+    async def open(self) -> None:
+        """Open the storage. It may hold a restored database by now, so the writer gets a new id."""
+        self._marker = CommitMarker(os.urandom(8), 0)
+        await self._storage.open()
+
+    async def commit_transaction(self, operations: list[TransactionOperation], shards: Sequence[int]) -> Commit:
+        """Calls must not overlap. After StorageUnavailableError, any of `operations` may have committed."""
+
+        def apply_operations(state: LedgerState) -> Commit:
+            state.receipt_time = compute_receipt_time(state.totals, time.time())
+            results = [apply_operation(state, operation) for operation in operations]
+            writer_id, commit_count = self._marker
+            if commit_count == 0 or state.changes != StateChanges():
+                state.changes.commit_marker = CommitMarker(writer_id, commit_count + 1)
+            return Commit(results, state.totals, state.changes.commit_marker)
+
+        try:
+            commit = await self._storage.run_transaction(collect_keys(operations), apply_operations, shards)
+        except ConstraintError as error:
+            # A damaged row must not stop the whole ledger, so bisect to the operation that touches it.
+            if len(operations) > 1:
+                middle = len(operations) // 2
+                first = await self.commit_transaction(operations[:middle], shards)
+                second = await self.commit_transaction(operations[middle:], shards)
+                return Commit(first.results + second.results, second.totals, second.marker or first.marker)
+            logger.error("operation violates a constraint", extra={"reason": str(error)})
+            return Commit([OperationError("conflict", f"the database refused the operation; run an audit: {error}")])
+        self._marker = commit.marker or self._marker
+        return commit

@@ -1,0 +1,159 @@
+"""One file of the SQLite ledger, the digest that tells whether it is intact, and the rewrite of one from the other.
+
+SQLite has no page checksums, and silently drops its log from the first damaged frame on. So each file stores the number
+of its commits, and the sum of the hashes of its rows, which every transaction updates by the rows that it changes.
+"""
+
+import hashlib
+import logging
+import sqlite3
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from nobleflow.ledger.storage.interface import DamageError, read_migrations
+from nobleflow.network.files import sync_path
+
+DIGEST_MODULUS = 2**63
+_CACHE_KIBIBYTES = 128 * 1024
+_LIST_TABLES = """SELECT name FROM sqlite_schema
+                  WHERE type = 'table' AND name <> 'last_commit' AND name NOT LIKE 'sqlite%'"""
+_LIST_DEFINITIONS = "SELECT sql FROM sqlite_schema WHERE name NOT LIKE 'sqlite%'"
+_ENVIRONMENT_ERROR_CODES = {
+    *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_INTERRUPT, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_FULL),
+    *(sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_PERM, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_PROTOCOL),
+}
+_READ_ERROR_CODES = {sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS}
+
+logger = logging.getLogger(__name__)
+
+_encode_values = msgspec.msgpack.Encoder().encode
+
+
+class Inspection(NamedTuple):
+    """Of a file that passes SQLite's own integrity check."""
+
+    commit_count: int
+    """-1 in a schema without `last_commit`."""
+    digest: int
+    is_intact: bool
+    """Whether `digest` is the stored one."""
+
+
+def is_damage(error: Exception) -> bool:
+    """Damaged bytes can cause any error, so only those of the machine are no sign of damage."""
+    code = getattr(error, "sqlite_errorcode", 0)
+    return code in _READ_ERROR_CODES or code & 0xFF not in _ENVIRONMENT_ERROR_CODES
+
+
+def hash_values(*values: object) -> int:
+    return int.from_bytes(hashlib.blake2b(_encode_values(values), digest_size=8).digest())
+
+
+def connect_copy(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, isolation_level=None)
+    try:
+        connection.executescript(
+            f"PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -{_CACHE_KIBIBYTES}"
+        )
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def list_tables(connection: sqlite3.Connection) -> list[str]:
+    """Return the tables that the digest covers."""
+    return [name for (name,) in connection.execute(_LIST_TABLES)]
+
+
+def read_schema_version(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("PRAGMA user_version").fetchone()[0])
+
+
+def inspect_copy(connection: sqlite3.Connection) -> Inspection | None:
+    """Read the whole file. Return None if its structure is damaged."""
+    try:
+        if connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+            return None
+        if not connection.execute("SELECT 1 FROM sqlite_schema WHERE name = 'last_commit'").fetchone():
+            return Inspection(-1, 0, is_intact=True)
+        match connection.execute("SELECT commit_count, digest FROM last_commit").fetchall():
+            case [(int(commit_count), stored_digest)]:
+                digest = _compute_digest(connection, commit_count)
+                return Inspection(commit_count, digest, digest == stored_digest)
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        if not is_damage(error):
+            raise
+    return None
+
+
+def rebuild_copies(paths: Sequence[Path]) -> bool:
+    """Migrate the newest intact file, and copy it to the other. Return whether that other one was damaged or behind."""
+    inspections = {path: _inspect_file(path) for path in paths if path.exists() and path.stat().st_size}
+    source_path = _select_source(inspections) or paths[0]
+    (target_path,) = set(paths) - {source_path}
+    with closing(connect_copy(source_path)) as source:
+        _migrate_copy(source)
+        try:
+            _overwrite_copy(source, target_path)
+        except (sqlite3.Error, UnicodeDecodeError) as error:
+            if not is_damage(error):
+                raise
+            # SQLite cannot open it. An overwrite is preferred, because other connections would keep a deleted file.
+            for suffix in ("-wal", "-shm", ""):
+                target_path.with_name(target_path.name + suffix).unlink(missing_ok=True)
+            _overwrite_copy(source, target_path)
+    sync_path(target_path.parent)
+    if was_damaged := target_path in inspections and inspections[target_path] != inspections[source_path]:
+        logger.error("damaged or outdated file was rewritten", extra={"path": str(target_path)})
+    return was_damaged
+
+
+def _select_source(inspections: dict[Path, Inspection | None]) -> Path | None:
+    """Return None for a new ledger. Two files with the same content are right even if both were edited with SQL."""
+    readable = {path: inspection for path, inspection in inspections.items() if inspection}
+    if len(readable) == 2 and len({inspection.digest for inspection in readable.values()}) == 1:
+        return next(iter(readable))
+    # A file of an earlier schema has no digest, and may be an empty one that was created in place of a lost file.
+    min_commit_count = -1 if all(inspection and inspection.is_intact for inspection in inspections.values()) else 0
+    commit_counts = {
+        path: inspection.commit_count
+        for path, inspection in readable.items()
+        if inspection.is_intact and inspection.commit_count >= min_commit_count
+    }
+    if inspections and not commit_counts:
+        raise DamageError(f"every copy of the ledger is damaged: paths={list(map(str, inspections))}; restore a backup")
+    return max(commit_counts, key=commit_counts.__getitem__, default=None)
+
+
+def _inspect_file(path: Path) -> Inspection | None:
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        return inspect_copy(connection)
+
+
+def _migrate_copy(connection: sqlite3.Connection) -> None:
+    """One transaction, so that the digest always fits the schema. A migration counts as a commit."""
+    migrations = read_migrations("sqlite", read_schema_version(connection))
+    scripts = "".join(f"{script}; PRAGMA user_version = {version};" for version, script in migrations)
+    connection.executescript(f"BEGIN IMMEDIATE; {scripts}")
+    commit_count = connection.execute("SELECT commit_count FROM last_commit").fetchone()[0] + bool(migrations)
+    digest = _compute_digest(connection, commit_count)
+    connection.execute("UPDATE last_commit SET commit_count = ?, digest = ?, statements = x''", (commit_count, digest))
+    connection.execute("COMMIT")
+
+
+def _overwrite_copy(source: sqlite3.Connection, path: Path) -> None:
+    with closing(connect_copy(path)) as target:
+        source.backup(target)
+
+
+def _compute_digest(connection: sqlite3.Connection, commit_count: int) -> int:
+    digest = hash_values(commit_count) + hash_values("user_version", read_schema_version(connection))
+    digest += sum(hash_values(*row) for row in connection.execute(_LIST_DEFINITIONS))
+    for table in list_tables(connection):
+        digest += sum(hash_values(table, *row) for row in connection.execute(f"SELECT * FROM {table}"))
+    return digest % DIGEST_MODULUS

@@ -1,0 +1,133 @@
+"""Recomputes every stored balance from the transfers and the receipts, independently of the rules."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from nobleflow.ledger.storage.interface import LedgerStorage, Query, Row, build_filtered_query
+from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX
+from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
+from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
+from nobleflow.protocol.ledger import MAX_UNIX_SECONDS, AuditReport
+
+MAX_REPORTED_ACCOUNTS = 100
+_REFUND_PAGE_ROWS = 500
+_RECEIPT_LENGTH = len(encode_receipt(bytes(35)))
+
+# In these two, each value is the stored amount minus the recomputed one.
+_WALLET_DIFFERENCES = f"""
+    SELECT wallet_id, sum(deposited), sum(balance), sum(reserved), sum(open_count) FROM (
+        SELECT wallet_id, deposited, balance, reserved, open_count FROM wallets
+        UNION ALL SELECT account_id, -amount, -amount, 0, 0 FROM transfers WHERE kind = 'deposit'
+        UNION ALL SELECT account_id, 0, amount, 0, 0 FROM transfers WHERE kind = 'refund'
+        UNION ALL SELECT account_id, 0, -amount, 0, 0 FROM transfers WHERE kind = 'receipt_refund'
+        UNION ALL SELECT wallet_id, 0, charged, 0, 0 FROM archived_charges
+        UNION ALL SELECT wallet_id, 0, sum(charged),
+                         -sum(CASE WHEN state = 'reserved' THEN reserved ELSE 0 END),
+                         -count(*) FILTER (WHERE state = 'reserved')
+                  FROM all_receipts GROUP BY wallet_id
+    ) AS entries GROUP BY wallet_id
+    HAVING sum(deposited) <> 0 OR sum(balance) <> 0 OR sum(reserved) <> 0 OR sum(open_count) <> 0
+    ORDER BY wallet_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+_WORKER_DIFFERENCES = f"""
+    SELECT worker_id, sum(earned), sum(paid_out), sum(clawed_back) FROM (
+        SELECT worker_id, earned, 0 AS paid_out, 0 AS clawed_back FROM earnings
+        UNION ALL SELECT worker_id, 0, paid_out, clawed_back FROM withdrawals
+        UNION ALL SELECT worker_id, -paid, 0, 0 FROM archived_earnings
+        UNION ALL SELECT worker_id, -sum(paid), 0, 0 FROM all_receipts WHERE paid > 0 GROUP BY worker_id
+        UNION ALL SELECT account_id, 0, -amount, 0 FROM transfers WHERE kind = 'payout'
+        UNION ALL SELECT account_id, 0, 0, -amount FROM transfers WHERE kind = 'clawback'
+    ) AS entries GROUP BY worker_id
+    HAVING sum(earned) <> 0 OR sum(paid_out) <> 0 OR sum(clawed_back) <> 0
+    ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+_OVERDRAWN_WORKERS = f"""
+    SELECT worker_id FROM withdrawals
+    WHERE paid_out + clawed_back
+          > (SELECT coalesce(sum(earned), 0) FROM earnings WHERE worker_id = withdrawals.worker_id)
+    ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+# The id of an operator's refund is the receipt, and that of an automatic one is longer.
+_EXCEEDED_BUDGETS = f"""
+    SELECT wallet_id FROM wallets JOIN (
+        SELECT account_id, sum(amount) AS refunded FROM transfers
+        WHERE kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH} GROUP BY account_id
+    ) AS refunds ON account_id = wallet_id LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || wallet_id
+    WHERE refunded > {BUDGET_ALLOWANCE} + deposited / {DEPOSIT_TO_BUDGET_RATIO} OR refunded > coalesce(next_attempt, 0)
+    ORDER BY wallet_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+_RECEIPT_REFUNDS = f"""
+    SELECT substr(transfer_id, 1, {_RECEIPT_LENGTH}), account_id, sum(amount) FROM transfers
+    WHERE kind = 'receipt_refund' AND transfer_id >= $1 GROUP BY 1, 2 ORDER BY 1, 2"""
+_EXPIRY_TIME = "SELECT max(expired_before) FROM totals"
+_TRANSFER_SUMS = "SELECT kind, sum(amount) FROM transfers GROUP BY kind"
+_SUMS = """
+    SELECT * FROM
+        (SELECT sum(deposits), sum(operator_revenue) FROM totals) AS stored,
+        (SELECT count(*), sum(balance), sum(reserved) FROM wallets) AS balances,
+        (SELECT sum(earned) FROM earnings) AS earned,
+        (SELECT sum(paid_out + clawed_back) FROM withdrawals) AS withdrawn,
+        (SELECT count(*) FILTER (WHERE state = 'reserved'), count(*) FILTER (WHERE state = 'settled')
+         FROM all_receipts) AS counts"""
+
+
+async def audit_ledger(storage: LedgerStorage) -> AuditReport:
+    queries = _WALLET_DIFFERENCES, _WORKER_DIFFERENCES, _OVERDRAWN_WORKERS, _EXCEEDED_BUDGETS, _TRANSFER_SUMS, _SUMS
+    wallet_rows, worker_rows, overdrawn_rows, budget_rows, transfer_rows, (sums,) = await storage.read_snapshot(
+        *map(Query, queries)
+    )
+    stored_deposits, retained, wallet_count, balances, reserved, earned, withdrawn, open_count, settled_count = (
+        int(value or 0) for value in sums
+    )
+    transferred = Counter({kind: int(amount) for kind, amount in transfer_rows})
+    deposits, refunds, payouts = transferred["deposit"], transferred["refund"], transferred["payout"]
+    earnings = earned - withdrawn
+    revenue = retained + transferred["clawback"] - transferred["receipt_refund"]
+
+    violations = _describe_differences("wallet_id", ("deposited", "balance", "reserved", "open_count"), wallet_rows)
+    violations += _describe_differences("worker_id", ("earned", "paid_out", "clawed_back"), worker_rows)
+    violations += [f"worker_id={worker_id}: more was withdrawn than earned" for (worker_id,) in overdrawn_rows]
+    violations += [f"wallet_id={wallet_id}: the automatic refunds exceed the budget" for (wallet_id,) in budget_rows]
+    violations += (await _list_excess_refunds(storage))[:MAX_REPORTED_ACCOUNTS]
+    if stored_deposits != deposits:
+        violations.append(f"{stored_deposits=} differs from the sum of {deposits=}")
+    if deposits != balances + earnings + revenue + refunds + payouts:
+        violations.append(f"{deposits=} differs from {balances=} + {earnings=} + {revenue=} + {refunds=} + {payouts=}")
+    return AuditReport(
+        deposits=deposits,
+        balances=balances,
+        reserved=reserved,
+        worker_earnings=earnings,
+        operator_revenue=revenue,
+        wallet_count=wallet_count,
+        open_receipt_count=open_count,
+        settled_receipt_count=settled_count,
+        violations=violations,
+        refunds=refunds,
+        payouts=payouts,
+    )
+
+
+async def _list_excess_refunds(storage: LedgerStorage) -> list[str]:
+    """Compare each retained receipt's refunds with its charge. A charge never changes, so a later snapshot will do."""
+    (((expired_before,),),) = await storage.read_snapshot(Query(_EXPIRY_TIME))
+    first_receipt = encode_receipt(min(expired_before, MAX_UNIX_SECONDS).to_bytes(4).ljust(35, b"\0"))
+    (refund_rows,) = await storage.read_snapshot(Query(_RECEIPT_REFUNDS, (first_receipt,)))
+    violations = []
+    for index in range(0, len(refund_rows), _REFUND_PAGE_ROWS):
+        page_rows = refund_rows[index : index + _REFUND_PAGE_ROWS]
+        refunds = {(decode_receipt(row[0]), row[1]): int(row[2]) for row in page_rows}
+        selection = "SELECT receipt, wallet_id, charged FROM all_receipts WHERE true"
+        query = build_filtered_query(selection, {"receipt IN": tuple(receipt for receipt, _ in refunds)}, "receipt")
+        receipt_rows, ((expired_before,),) = await storage.read_snapshot(query, Query(_EXPIRY_TIME))
+        charges = {(receipt, wallet_id): charged for receipt, wallet_id, charged in receipt_rows}
+        for (receipt, wallet_id), refunded in refunds.items():
+            charged = charges.get((receipt, wallet_id), 0)
+            if refunded > charged and get_segment_time(receipt) >= expired_before:
+                violations.append(f"receipt={encode_receipt(receipt)}: {refunded=} to {wallet_id=} exceeds {charged=}")
+    return violations
+
+
+def _describe_differences(id_name: str, column_names: Sequence[str], rows: Sequence[Row]) -> list[str]:
+    return [
+        f"{id_name}={account_id}: {name} differs by {int(difference):+} from its transfers and receipts"
+        for account_id, *differences in rows
+        for name, difference in zip(column_names, differences, strict=True)
+        if difference
+    ]

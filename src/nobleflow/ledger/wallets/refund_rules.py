@@ -1,0 +1,162 @@
+"""Returns charges to wallets: for an operator, for an undelivered answer, and for a keyless SDK retry.
+
+A refund is a transfer from the operator's revenue whose id starts with the receipt. It changes neither the receipt's
+charge nor the worker's payment. The automatic ones rest on a client's word, so each wallet has a budget for them.
+
+A call group is one API key's identical keyless requests in one hour. Each of its retries refunds the largest
+remaining charge with a lower attempt index. That sum is a function of the group's rows, and each operation credits the
+increase that it causes, so the order of the operations does not matter. See journal/retry-refunds.md.
+"""
+
+import heapq
+from collections.abc import Iterable
+from operator import attrgetter
+
+from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord
+from nobleflow.ledger.wallets.refund_rows import (
+    MAX_GROUP_ROWS,
+    format_budget_subject,
+    format_retry_subject,
+    get_attempt_index,
+    get_call_group,
+    get_retry_range,
+    list_retry_groups,
+)
+from nobleflow.ledger.wallets.transfer_rules import credit_receipt_refund, describe_wallet
+from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
+from nobleflow.protocol.ledger import (
+    CountResult,
+    OperationError,
+    RecordRetry,
+    Refund,
+    RefundReceipt,
+    RefundResult,
+    RefundUndelivered,
+    WalletInfo,
+)
+
+BUDGET_ALLOWANCE = 4096
+DEPOSIT_TO_BUDGET_RATIO = 50
+
+_RETRY_SUFFIX = ":retry:"
+
+
+def compute_retry_refund(charges: Iterable[tuple[int, int]], retry_indexes: Iterable[int]) -> int:
+    """Return the largest sum of charges that can be lost. `charges` are pairs of an attempt index and an amount."""
+    pending_charges, total = sorted(charges, reverse=True), 0
+    negated_amounts: list[int] = []
+    for retry_index in sorted(retry_indexes):
+        while pending_charges and pending_charges[-1][0] < retry_index:
+            heapq.heappush(negated_amounts, -pending_charges.pop()[1])
+        total -= heapq.heappop(negated_amounts) if negated_amounts else 0
+    return total
+
+
+def record_retry(state: LedgerState, operation: RecordRetry) -> CountResult:
+    if operation.wallet_id not in state.wallets:
+        return CountResult(0)
+    for group in list_retry_groups(state, operation):
+        retries, subject = state.call_retries.setdefault(group, {}), format_retry_subject(group, operation.attempt)
+        if subject not in retries and subject not in state.fences:
+            attempts, retry_indexes = _select_group_rows(state, group)
+            charges, new_indexes = _list_charges(state, attempts), [*retry_indexes, operation.attempt.index]
+            increase = compute_retry_refund(charges, new_indexes) - compute_retry_refund(charges, retry_indexes)
+            retries[subject] = state.fences[subject] = state.changes.fences[subject] = operation.attempt.index
+            # The latest attempt with a lower index is most likely the one whose response was lost.
+            attempts.sort(key=lambda record: get_attempt_index(record) >= operation.attempt.index)
+            _credit_retry_refund(state, attempts, max(new_indexes), increase)
+    return CountResult(1)
+
+
+def refund_settlement(state: LedgerState, record: ReceiptRecord, *, is_undelivered: bool) -> None:
+    """Call it once, after `record` got its charge."""
+    if is_undelivered:
+        _credit_undelivered_refund(state, record)
+    if (group := get_call_group(record)) is None:
+        return
+    if state.call_retries.get(group):
+        attempts, retry_indexes = _select_group_rows(state, group)
+        charges = _list_charges(state, [record, *attempts])
+        increase = compute_retry_refund(charges, retry_indexes) - compute_retry_refund(charges[1:], retry_indexes)
+        _credit_retry_refund(state, [record, *attempts], max(retry_indexes, default=0), increase)
+    state.call_attempts.setdefault(group, []).append(record)
+
+
+def refund_undelivered(state: LedgerState, operation: RefundUndelivered) -> RefundResult:
+    record = state.receipts.get(decode_receipt(operation.receipt))
+    if record is None or record.wallet_id != operation.wallet_id:
+        return RefundResult(is_reserved=False)
+    _credit_undelivered_refund(state, record)
+    return RefundResult(is_reserved=record.state == "reserved")
+
+
+def refund_receipt(state: LedgerState, operation: RefundReceipt) -> WalletInfo | OperationError:
+    """Return what is left of the charge, outside the budget."""
+    wallet = state.wallets[operation.wallet_id]
+    if (wallet.wallet_id, "receipt_refund", operation.receipt) not in state.transfers:
+        record = state.receipts.get(decode_receipt(operation.receipt))
+        if record is None or not record.is_accepted or record.wallet_id != wallet.wallet_id:
+            return OperationError("not_found", f"the wallet has no receipt={operation.receipt!r} within retention")
+        if record.state != "settled":
+            return OperationError("conflict", f"receipt={operation.receipt!r} is not settled yet")
+        if amount := record.charged - get_refunded_amount(state, record):
+            credit_receipt_refund(state, record, operation.receipt, amount)
+    return describe_wallet(wallet)
+
+
+def reduce_budget(state: LedgerState, operation: Refund) -> None:
+    """Credits that leave the ledger take their share of the budget along, or depositing them again would raise it."""
+    _use_budget(state, operation.wallet_id, operation.amount // DEPOSIT_TO_BUDGET_RATIO)
+
+
+def get_refunded_amount(state: LedgerState, record: ReceiptRecord) -> int:
+    return sum(state.receipt_refunds.get(record.receipt, {}).values())
+
+
+def _select_group_rows(state: LedgerState, group: CallGroup) -> tuple[list[ReceiptRecord], list[int]]:
+    """Return the settled attempts that count, the latest first, and the indexes of the retries that count."""
+    attempts = heapq.nlargest(MAX_GROUP_ROWS, state.call_attempts.get(group, ()), attrgetter("wallet_sequence"))
+    # Retries that precede these attempts were for earlier ones.
+    start_time = attempts[-1].created_at or 0 if len(attempts) == MAX_GROUP_ROWS else 0
+    first_subject = f"{get_retry_range(group)[0]}{start_time:010}"
+    retries = heapq.nlargest(MAX_GROUP_ROWS, state.call_retries[group].items())
+    return attempts, [index for subject, index in retries if subject >= first_subject]
+
+
+def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> list[tuple[int, int]]:
+    """Return each attempt's index, and its charge less the refunds for other reasons than a retry."""
+    charges = []
+    for record in attempts:
+        amount = record.charged
+        if refunds := state.receipt_refunds.get(record.receipt):
+            amount -= sum(refund for transfer_id, refund in refunds.items() if _RETRY_SUFFIX not in transfer_id)
+        charges.append((get_attempt_index(record), amount))
+    return charges
+
+
+def _credit_retry_refund(state: LedgerState, attempts: Iterable[ReceiptRecord], retry_index: int, total: int) -> None:
+    """Divide `total` among the `attempts` below `retry_index`, in their order. None gets more than its charge."""
+    for record in attempts:
+        if total and get_attempt_index(record) < retry_index:
+            refunded_amount = get_refunded_amount(state, record)
+            amount = min(total, record.charged - refunded_amount)
+            _credit_within_budget(state, record, f"{_RETRY_SUFFIX}{refunded_amount}", amount)
+            total -= amount
+
+
+def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord) -> None:
+    _credit_within_budget(state, record, ":undelivered", record.charged - get_refunded_amount(state, record))
+
+
+def _credit_within_budget(state: LedgerState, record: ReceiptRecord, id_suffix: str, amount: int) -> None:
+    budget = BUDGET_ALLOWANCE + state.wallets[record.wallet_id].deposited // DEPOSIT_TO_BUDGET_RATIO
+    amount = min(amount, budget - state.fences.get(format_budget_subject(record.wallet_id), 0))
+    transfer_id = encode_receipt(record.receipt) + id_suffix
+    if amount > 0 and transfer_id not in state.receipt_refunds.get(record.receipt, ()):
+        _use_budget(state, record.wallet_id, amount)
+        credit_receipt_refund(state, record, transfer_id, amount)
+
+
+def _use_budget(state: LedgerState, wallet_id: str, amount: int) -> None:
+    subject = format_budget_subject(wallet_id)
+    state.fences[subject] = state.changes.fences[subject] = state.fences.get(subject, 0) + amount

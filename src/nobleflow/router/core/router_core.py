@@ -1,0 +1,597 @@
+"""Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
+
+from collections.abc import Callable, Mapping, Sequence
+from math import inf
+from random import Random
+from typing import Any, Protocol, cast, get_args
+
+from msgspec.structs import replace
+
+from nobleflow.cluster.interface import MembershipView, ProcessInfo, ProcessLoad
+from nobleflow.cluster.lease import Takeover
+from nobleflow.cluster.lease_table import LeaseTable
+from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.reachability import Probe, Reachability
+from nobleflow.cluster.topology import list_nearest_peers
+from nobleflow.dataplane.decoding import VocabularyTable
+from nobleflow.dataplane.ingress import Ingress
+from nobleflow.dataplane.kernels import Bytes, Integers
+from nobleflow.dataplane.token_store import TokenStore
+from nobleflow.dataplane.writers import WriterTable
+from nobleflow.journal.consensus.fences import CONFIRMATION_LIFETIME_SECONDS, LEDGER_TIMEOUT_SECONDS
+from nobleflow.journal.interface import Member
+from nobleflow.journal.journal import Journal
+from nobleflow.journal.messages import JournalMessage
+from nobleflow.journal.storage.interface import Storage, StorageCompletion
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.streams import Assignment, NewStream
+from nobleflow.protocol.timeouts import STALL_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.router.core.config import CoreConfig
+from nobleflow.router.core.drain import Drain
+from nobleflow.router.core.forwarding import ForwardedBatch, Forwarder
+from nobleflow.router.core.load import (
+    LoadShedder,
+    compute_batching_share,
+    compute_hold_share,
+    compute_initial_hold_share,
+    compute_long_tick,
+    compute_tick_share,
+)
+from nobleflow.router.core.pacing import FramePacer
+from nobleflow.router.core.pauses import Pause, PauseDetector
+from nobleflow.router.core.ticks import NoRuns, TickSchedule, TickTime, Timers
+from nobleflow.scheduling.handoff import HandoffContext, start_standbys
+from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
+from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
+from nobleflow.scheduling.slots.acquisition import SlotAcquirer
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.history import HistoryTable
+from nobleflow.scheduling.workers.prompt_permits import PermitMessage
+from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
+from nobleflow.scheduling.workers.registry import WorkerRegistry
+from nobleflow.scheduling.workers.session import WorkerSession
+from nobleflow.streams.admission.prompt_quota import PromptQuota
+from nobleflow.streams.dispatcher import StreamDispatcher
+from nobleflow.streams.leader.context import LeaderContext
+from nobleflow.streams.leader.stream_leader import StreamLeader
+from nobleflow.streams.messages import ReaderMessage, SourceMessage
+from nobleflow.streams.metrics import StreamMetrics
+from nobleflow.streams.readers.registry import ReaderRegistry
+from nobleflow.streams.records import Intent
+from nobleflow.streams.segments.allocator import SegmentAllocator
+from nobleflow.streams.segments.redundancy import RedundancyController
+from nobleflow.streams.segments.table import Segment, SegmentTable
+from nobleflow.streams.service import StreamService
+from nobleflow.streams.vocabularies import VocabularyCatalog, VocabularyMessage, VocabularyStorage
+
+PeerMessage = (
+    JournalMessage
+    | RegistryMessage
+    | LeaderMessage
+    | PermitMessage
+    | SourceMessage
+    | ReaderMessage
+    | VocabularyMessage
+    | ForwardedBatch
+    | Probe
+    | Takeover
+    | NoRuns
+    | TickTime
+)
+# Each `isinstance` that fails for a Struct calls its metaclass, once for each member of a union.
+_LEADER_TYPES = frozenset(get_args(LeaderMessage))
+_PERMIT_TYPES = frozenset(get_args(PermitMessage))
+_READER_TYPES = frozenset(get_args(ReaderMessage))
+_REGISTRY_TYPES = frozenset(get_args(RegistryMessage))
+_SOURCE_TYPES = frozenset(get_args(SourceMessage))
+_VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
+
+TIMER_INTERVAL_SECONDS = 0.02
+_STREAM_CHECK_SECONDS = 0.25
+_CHECKS_PER_FULL_ROUND = 4
+
+
+class CoreHost(Timers, Protocol):
+    def send_messages(self, process_id: ProcessId, messages: list[PeerMessage]) -> None:
+        """Send one frame. It may be lost."""
+
+    def defer_worker_reads(self, is_deferred: bool) -> None:
+        """While reads are deferred, workers' frames wait in their sockets for `read_worker_sockets`."""
+
+    def read_worker_sockets(self) -> None: ...
+
+
+class RouterCore:
+    def __init__(
+        self,
+        *,
+        config: CoreConfig,
+        info: ProcessInfo,
+        clock: Clock,
+        random: Random,
+        storage: Storage,
+        vocabularies: VocabularyStorage,
+        membership: MembershipView,
+        ledger: LedgerPort,
+        host: CoreHost,
+    ) -> None:
+        self._config = config
+        self._info = info
+        self._clock = clock
+        self._random = random
+        self._membership = membership
+        self._ledger = ledger
+        self._host = host
+        self.metrics = StreamMetrics()
+        self._streams: dict[str, StreamLeader] = {}
+        self._ticks = TickSchedule(
+            clock,
+            host,
+            read_input=self._read_input,
+            propose_entries=self._propose_entries,
+            write_log=self._write_log,
+            replay_backlogs=self._replay_backlogs,
+        )
+        self._congestion = membership.congestion
+        self._outbox = outbox = Outbox(
+            info.process_id,
+            self._ticks.request_flush,
+            self._ticks.request_proposal,
+            self._find_members,
+            self._congestion,
+        )
+        self._reachability = Reachability(outbox, membership, lambda: self.journal.list_failing_peers())
+        self._forwarder = Forwarder(outbox, self._reachability)
+        self._reader_registry = ReaderRegistry(
+            clock, outbox, self._reachability, ledger, random, info.boot_id, self._ticks.request_replay
+        )
+        self.histories = histories = HistoryTable(outbox, membership)
+        self._sessions = SessionContext(
+            config, clock, outbox, LeaseTable(outbox, RenewJobGroup, info.boot_id), histories, Ingress(random)
+        )
+        self._registry = WorkerRegistry(
+            self._sessions, info, membership, self._reachability, vocabularies.by_model, random
+        )
+        directory, slots = self._registry.directory, self._registry.slots
+        self._acquirer = SlotAcquirer(slots, directory, outbox, random)
+        self._holds = SlotHolds(self._acquirer, directory, outbox)
+        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, histories)
+        self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
+        vocabulary_table = VocabularyTable()
+        self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
+        context = LeaderContext(
+            config,
+            clock,
+            outbox,
+            ledger,
+            self._handoffs,
+            self.metrics,
+            self._streams,
+            self._reader_registry.readers,
+            self._vocabularies,
+            TokenStore(vocabulary_table, random),
+            self._writers,
+            PromptQuota(config.max_wallet_prompt_bytes, config.retention_seconds),
+        )
+        self._handoff_deadlines = context.handoff_deadlines
+        self._leader_context = context
+        self._table = SegmentTable(context, self)
+        self._dispatcher = StreamDispatcher(self._table, self._holds)
+        self._allocator = SegmentAllocator(self._table, info, membership)
+        self.stream_service = StreamService(
+            context, self._reader_registry, self._dispatcher, self._holds, self._allocator, self._check_process
+        )
+        self._admission = self.stream_service.admission
+        self._sessions.answer_claim = self.stream_service.answer_claim
+        self.journal = self._table.journal = Journal(
+            member=Member(info.process_id, info.boot_id),
+            config=config.build_journal_config(),
+            clock=clock,
+            random=random,
+            storage=storage,
+            observer=self._table,
+            send_message=outbox.send,
+            request_flush=self._ticks.request_write,
+            record_generation=ledger.record_generation,
+            list_alive_peers=lambda origin_ids: [
+                peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
+            ],
+            get_timeout_factor=lambda: self._congestion.timeout_factor,
+            list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
+        )
+        self._redundancy = RedundancyController(self.journal, info, membership)
+        self._pacer = FramePacer(membership)
+        self._shedder = LoadShedder()
+        self._drain: Drain | None = None
+        self._is_secret_missing = False
+        self._heard_peer_ids: set[ProcessId] = set()
+        """The peers that have sent a message since the last reset of their link."""
+        self._relay_receiver_ids: set[ProcessId] = set()
+        self._stream_check_count = 0
+        self._read_at = self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
+        self._pauses = PauseDetector(clock)
+        self._resumed_at = -inf
+
+    # Events from the host.
+
+    def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
+        return self._registry.attach_worker(worker_id, connection)
+
+    def receive_reports(self, worker_handles: Integers, sizes: Integers, data: Bytes) -> None:
+        """Queue the reports of many workers, as `WorkerListener.receive_report` does for one."""
+        self._sessions.ingress.reports.add_messages(worker_handles, sizes, data)
+        self._ticks.request_flush()
+
+    def parse_reports(self) -> None:
+        self._registry.parse_reports()
+
+    def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
+        self._sessions.health.peer_heard_at = now = self._clock.monotonic()
+        self._heard_peer_ids.add(sender_id)
+        self._dispatch_messages(sender_id, messages)
+        if messages and type(tick_time := messages[-1]) is TickTime:
+            self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._read_at, now)
+            self._ticks.record_frame(sender_id, tick_time, messages)
+        self._send_messages()
+
+    def handle_link_reset(self, process_id: ProcessId) -> None:
+        now = self._clock.monotonic()
+        self.journal.handle_link_reset(process_id)
+        self._allocator.handle_link_reset(process_id)
+        self._holds.handle_link_reset(process_id, now)
+        if process_id not in self._heard_peer_ids:
+            return  # A failed redial. Only a message from a peer attaches a job or a lease to it.
+        self._heard_peer_ids.remove(process_id)
+        self._registry.handle_link_reset(process_id, now)
+        self._reader_registry.handle_link_reset(process_id, now)
+        for stream in list(self._streams.values()):
+            stream.handle_link_reset(process_id, now)
+
+    def handle_storage_completion(self, completion: StorageCompletion) -> None:
+        self.journal.handle_storage_completion(completion)
+        self._send_messages()
+
+    def handle_urgent_input(self) -> None:
+        """Call it after passing on a worker's close, or the frames of an urgent connection, between two ticks."""
+        self._registry.parse_reports()
+        self._send_messages()
+
+    def check_timeouts(self) -> None:
+        """Call it again after `compute_timer_delay`."""
+        tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
+        self._detect_pause(now, is_timer=True)
+        if not tick_seconds:
+            self._check_timeouts(self._checked_at)
+            self._send_messages()
+        elif now < self._checked_at + tick_seconds:
+            self.journal.apply_followed_entries()
+            if now >= self._next_stream_check_at - tick_seconds / 2:
+                self._check_streams(self._checked_at, now)
+                self._deliver_local_messages()
+
+    def compute_timer_delay(self) -> float:
+        """The periodic work runs halfway between two ticks, where it delays no token."""
+        return self._ticks.compute_delay(self._get_timer_interval(), 0.5)
+
+    def _get_timer_interval(self) -> float:
+        return max(self._ticks.tick_seconds, TIMER_INTERVAL_SECONDS)
+
+    def _check_timeouts(self, workers_read_at: float) -> None:
+        """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
+        read_at, now = self._checked_at, self._clock.monotonic()
+        self._read_at, self._checked_at = read_at, now
+        self._congestion.check_timeouts(now)
+        self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
+        if now - read_at > STALL_SECONDS:
+            self._registry.handle_stall(now)
+            for stream in self._streams.values():
+                stream.handle_stall(now)
+        expects_peers = bool(self._streams or self._sessions.leases)
+        if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
+            self._registry.publish_conditions(now)
+        self.journal.check_timeouts()
+        self._reachability.check_timeouts(read_at, now)
+        self._redundancy.check_segments(now, self._congestion.timeout_factor, is_draining=self._drain is not None)
+        had_quorum = self._allocator.has_quorum
+        self._allocator.check_followers(now)
+        if self._allocator.has_quorum != had_quorum:
+            self._publish_load()
+        self._registry.is_in_minority = self._is_in_minority()
+        self._registry.check_timeouts(workers_read_at, now)
+        self._reader_registry.check_timeouts(now)
+        for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
+            stream.advance_handoff(now)
+        self._deliver_local_messages()
+        self._acquirer.check_timeouts(read_at, now)
+        self._admission.check_timeouts(now)
+        self._holds.check_timeouts(read_at, now)
+        self.histories.permits.expire_leases(read_at, now)
+        if now >= self._next_stream_check_at:
+            self._check_streams(read_at, now)
+        if self._drain:
+            self._drain.advance(now)
+        self._deliver_local_messages()
+
+    def report_cpu_utilization(self, ratio: float) -> None:
+        self._shedder.record_utilization(ratio, self._count_load_readers())
+
+    # Operations.
+
+    def start_drain(self) -> None:
+        if self._drain is None:
+            self._drain = Drain(
+                self._table,
+                self._registry,
+                self._reader_registry,
+                self._reachability,
+                self._membership,
+                self._clock.monotonic(),
+            )
+            self._allocator.seal_segment()
+            self._publish_load()
+
+    def is_drained(self) -> bool:
+        return self._drain is not None and self._drain.is_complete()
+
+    def resign(self) -> bool:
+        """After the drain, repeat this until it returns True: the process can then exit without stranding a segment."""
+        return self._drain is not None and self._drain.resign()
+
+    def cancel_streams(self, is_revoked: Callable[[NewStream], bool]) -> None:
+        """Cancel the accepted streams whose request `is_revoked`: those that this process leads, or takes over."""
+        self._leader_context.is_stream_revoked = is_revoked
+        for stream in [stream for stream in self._streams.values() if stream.state.info and is_revoked(stream.request)]:
+            stream.cancel_stream(self._clock.monotonic())
+
+    def set_payee_check(self, is_payee_revoked: Callable[[Assignment, bool], bool]) -> None:
+        self._leader_context.is_payee_revoked = is_payee_revoked
+
+    def force_close_segment(self, segment_id: SegmentId) -> None:
+        self._table.force_close(segment_id)
+
+    def get_worker_sessions(self) -> Mapping[str, WorkerSession]:
+        return self._registry.sessions
+
+    def set_secret_missing(self, is_missing: bool) -> None:
+        """Without the current signing secret, the process must attract neither workers nor clients."""
+        self._is_secret_missing = is_missing
+
+    def list_failed_checks(self) -> list[str]:
+        checks = {
+            "not_draining": self._drain is None,
+            "signing_secret": not self._is_secret_missing,
+            "quorum": self._allocator.has_quorum,
+            "disk": self.journal.is_storage_healthy(),
+            "recovery": self.journal.is_recovered(),
+        }
+        return [name for name, has_passed in checks.items() if not has_passed]
+
+    def get_load(self) -> ProcessLoad:
+        """For operators, who know a pool by the name of its model."""
+        load = self._build_load()
+        return replace(load, pools={self._registry.pools[key].model.name: pool for key, pool in load.pools.items()})
+
+    def _build_load(self) -> ProcessLoad:
+        now = self._clock.monotonic()
+        is_draining = self._drain is not None
+        return ProcessLoad(
+            is_serving=self._can_advance_streams() and not (is_draining or self._is_secret_missing),
+            accepts_segments=self.journal.is_storage_healthy() and not is_draining,
+            stream_count=len(self._streams) - self.metrics.pending_settlement_count,
+            pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._registry.pools.items()},
+            is_draining=is_draining,
+        )
+
+    def _can_advance_streams(self) -> bool:
+        """Open segments need workers even if no peer takes new ones, because each drains or is low on disk space."""
+        journal = self.journal
+        return (
+            self._allocator.has_quorum
+            or any(journal.get_leader(segment_id) is not None for segment_id in journal.list_open_segments())
+            or any(
+                peer.is_alive and peer.load.stream_count and not journal.is_peer_failing(peer.info.process_id)
+                for peer in self._membership.list_peers()
+            )
+        )
+
+    # Callbacks of the parts.
+
+    def request_flush(self) -> None:
+        self._ticks.request_flush()
+
+    def request_local_delivery(self) -> None:
+        if self._ticks.tick_seconds:
+            self._host.call_later(0, self._deliver_local_messages)
+
+    def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
+        self._admission.handle_committed_intent(segment, intent)
+
+    def handle_lost_segment(self, segment: Segment) -> None:
+        self._admission.handle_lost_segment(segment)
+
+    def _find_members(self, segment_id: SegmentId) -> Sequence[ProcessId]:
+        return self.journal.find_members(segment_id)
+
+    def _check_process(self) -> RequestError | None:
+        """Return why this process takes no new stream, if it does not."""
+        if self._drain:
+            return RequestError("unavailable", "this router is draining")
+        if self._congestion.is_congested:
+            return RequestError("overloaded", "this router's network is congested")
+        if not self._allocator.has_quorum:
+            return RequestError("unavailable", "this router cannot reach a journal quorum")
+        if not self.journal.is_storage_healthy():
+            return RequestError("unavailable", "this router's disk is slow or full")
+        if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS:
+            return RequestError("unavailable", "the ledger is unreachable")
+        if self._count_load_readers() > self._shedder.stream_limit:
+            return RequestError("overloaded", "this router is at its CPU limit")
+        return None
+
+    # Internals.
+
+    def _count_load_readers(self) -> int:
+        """Exclude the requests that wait for a read of their wallet, which an empty wallet can send without limit."""
+        return max(len(self._reader_registry.readers) - self._admission.count_requests_in_precheck(), 0)
+
+    def _read_input(self) -> None:
+        now = self._clock.monotonic()
+        self._detect_pause(now, is_timer=True)
+        self._pacer.start_tick(self._ticks.tick_seconds, now)
+        if tick_seconds := self._ticks.tick_seconds:
+            self._host.read_worker_sockets()
+        self._registry.parse_reports()
+        self._deliver_local_messages()
+        if tick_seconds:
+            if now + tick_seconds / 2 >= self._checked_at + self._get_timer_interval():
+                self._check_timeouts(now)
+            receiver_ids = self._outbox.find_receivers(RelayRuns)
+            for process_id in self._relay_receiver_ids - receiver_ids:
+                self._outbox.send(process_id, NoRuns())
+            self._relay_receiver_ids = receiver_ids
+            self._send_messages()
+
+    def _propose_entries(self, is_between_ticks: bool) -> None:
+        self._deliver_local_messages()
+        self._table.propose_entries(is_between_ticks)
+        if self._ticks.tick_seconds:
+            self.journal.send_entries()
+        else:
+            self.journal.flush()
+        self._send_messages()
+
+    def _write_log(self) -> None:
+        self.journal.flush()
+        self._send_messages()
+
+    def _replay_backlogs(self) -> None:
+        self._reader_registry.request_backlogs()
+        self._send_messages()
+
+    def _adapt_batching(self) -> None:
+        share = compute_batching_share(max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs)))
+        hold_seconds = share * self._config.max_token_hold_seconds
+        self._sessions.initial_hold_seconds = compute_initial_hold_share(self._shedder.utilization) * hold_seconds
+        self._sessions.token_hold_seconds = compute_hold_share(self._shedder.utilization) * hold_seconds
+        self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
+        if self._shedder.needs_long_tick:
+            self._ticks.tick_seconds = compute_long_tick(self._ticks.tick_seconds, hold_seconds)
+        self._sessions.ingress.read_interval_seconds = self._ticks.tick_seconds
+        self._host.defer_worker_reads(self._ticks.tick_seconds > 0)
+        self._ticks.request_flush()
+
+    def _check_streams(self, read_at: float, now: float) -> None:
+        self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
+        # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
+        self._stream_check_count += 1
+        streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS, now)
+        if self._stream_check_count % _CHECKS_PER_FULL_ROUND == 0:
+            timed_streams = [stream for stream in self._writers.list_timed_owners() if stream.has_timeouts(now)]
+            streams = list(dict.fromkeys(streams + timed_streams))
+        for stream in streams:
+            stream.check_timeouts(read_at, now)
+        for segment in self._table.list_led_segments():
+            segment.close_if_settled()
+        self._adapt_batching()
+        self._registry.slots.check_pools(now)
+        if self._drain is None:
+            start_standbys(self._handoffs, lambda: (stream.standby for stream in self._streams.values()), now)
+        self._publish_load()
+        if now >= self._next_rebalance_at:
+            self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
+            for pool in self._registry.pools.values():
+                pool.rank_workers()
+            if self._registry.accepts_workers:
+                rebalance_workers(self._registry, self._info, self._membership, self._random, now)
+
+    def _publish_load(self) -> None:
+        load = self._build_load()
+        self._registry.accepts_workers = load.is_serving
+        self._registry.refresh_router_urls()
+        self._membership.publish_load(load)
+
+    def _is_in_minority(self) -> bool:
+        if self._ledger.get_outage_seconds() <= LEDGER_TIMEOUT_SECONDS:
+            return False
+        peers = [peer for peer in self._membership.list_peers() if not peer.is_retired]
+        local_id = self._outbox.local_id
+        alive_count = count_routers((local_id, *(peer.info.process_id for peer in peers if peer.is_alive)))
+        if 2 * alive_count >= count_routers((local_id, *(peer.info.process_id for peer in peers))):
+            return False
+        loads = self._build_load(), *(peer.load for peer in peers if peer.is_alive)
+        return not any(load.stream_count for load in loads)
+
+    def _detect_pause(self, now: float, *, is_timer: bool) -> None:
+        if (pause := self._pauses.detect_pause(now, is_timer=is_timer)) is Pause.LONG:
+            self._resumed_at = now
+        self._leader_context.awaits_revocations = (
+            now < self._resumed_at + LEDGER_TIMEOUT_SECONDS
+            and self.journal.fences.confirmed_at < self._resumed_at - CONFIRMATION_LIFETIME_SECONDS
+        )
+        if pause is not None:
+            for stream in list(self._streams.values()):
+                if pause is Pause.LONG:
+                    stream.verify_readers(now)
+                else:
+                    stream.handle_short_pause(now, verifies_remote_readers=pause is Pause.STOPPED)
+            self._pauses.restart_measurement()
+
+    def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Any]) -> None:
+        now = self._clock.monotonic()
+        self._detect_pause(now, is_timer=False)
+        for message in messages:
+            message_type = type(message)
+            if message_type in _LEADER_TYPES:
+                if message_type is RelayRuns:
+                    self._ticks.request_proposal()
+                self._dispatcher.receive_worker_message(sender_id, message, now)
+            elif message_type in _READER_TYPES:
+                self._reader_registry.receive_message(sender_id, message, now)
+            elif message_type in _REGISTRY_TYPES:
+                self._registry.receive_message(sender_id, message, now)
+            elif message_type in _SOURCE_TYPES:
+                self._forwarder.record_direct_request(sender_id)
+                self._dispatcher.receive_reader_message(sender_id, message, now)
+            elif message_type in _VOCABULARY_TYPES:
+                self._vocabularies.receive_message(sender_id, message)
+            elif message_type in _PERMIT_TYPES:
+                has_changed = self.histories.permits.receive_message(sender_id, message, now)
+                if has_changed and (stream := self._streams.get(message.receipt)):
+                    stream.advance_handoff(now)
+            elif message_type is ForwardedBatch:
+                self._dispatch_forwarded_batch(sender_id, message, now)
+            elif message_type is Probe:
+                self._reachability.receive_probe(sender_id, message)
+            elif message_type is Takeover:
+                self._registry.handle_takeover(message.segment_id, now)
+                self._reader_registry.handle_takeover(message.segment_id, now)
+            elif message_type not in (NoRuns, TickTime):
+                self.journal.receive_message(sender_id, message)
+
+    def _dispatch_forwarded_batch(self, peer_id: ProcessId, batch: ForwardedBatch, now: float) -> None:
+        for message in self._forwarder.receive_batch(peer_id, batch):
+            if isinstance(message, SourceMessage):
+                self._dispatcher.receive_reader_message(batch.sender_id, message, now)
+            else:
+                self._reader_registry.receive_message(batch.sender_id, message, now)
+
+    def _deliver_local_messages(self) -> None:
+        """Searches are placed after the queued commands, which would otherwise reach the jobs that they create."""
+        while True:
+            if (messages := self._outbox.take_local_messages()) is None:
+                self._acquirer.advance_queued(self._clock.monotonic())
+                if (messages := self._outbox.take_local_messages()) is None:
+                    return
+            self._dispatch_messages(self._info.process_id, messages)
+
+    def _send_messages(self) -> None:
+        self._deliver_local_messages()
+        batches = self._forwarder.route_batches(self._outbox.take_batches())
+        batches = self._pacer.select_due_batches(batches, self._clock.monotonic())
+        for process_id, messages in batches.items():
+            messages.append(TickTime(self._info.boot_id, self._ticks.get_tick_time(), self._ticks.tick_seconds))
+            self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

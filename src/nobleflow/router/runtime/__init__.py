@@ -1,0 +1,1 @@
+"""Runs the core with real sockets, timers and disks, in one process for each CPU core."""

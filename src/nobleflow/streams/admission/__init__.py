@@ -1,0 +1,1 @@
+"""Accepts or refuses requests for new streams."""

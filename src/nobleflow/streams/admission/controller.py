@@ -1,0 +1,349 @@
+"""Carries each request for a new stream to its acceptance or refusal. See journal/admission.md.
+
+    refuse from memory -> wait for the ledger's window -> read a doubtful wallet -> hold a slot -> commit INTENT
+    -> reserve -> propose OPEN and ACCEPT
+
+Each step costs more than the one before, and only the last stores the prompt. A request that fails at any step, or
+whose client leaves, keeps nothing: no slot, no credits and no idempotency key.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum, auto
+from functools import partial
+
+from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, RequestError
+from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
+from nobleflow.protocol.streams import KeyPolicy, NewStream
+from nobleflow.scheduling.expiring_set import ExpiringSet
+from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.streams.admission.request_queue import RequestQueue
+from nobleflow.streams.admission.wallet_precheck import WalletPrecheck
+from nobleflow.streams.leader.context import LeaderContext
+from nobleflow.streams.metrics import increment_count
+from nobleflow.streams.readers.reader import Reader
+from nobleflow.streams.records import Intent, Open, Reject
+from nobleflow.streams.segments.allocator import SegmentAllocator
+from nobleflow.streams.segments.table import Segment
+
+_SLOW_LEDGER_SECONDS = 0.3
+"""A higher latency causes hedges and keeps more requests pending. Neither may lead to further calls."""
+_MAX_REPEAT_DELAY_SECONDS = 1.2
+_REFUSAL_SECONDS = 0.4
+"""The waits for credits and for a slot can exceed a request's timeout, so the second ends this long before it."""
+_WINDOW_CLAIM_SECONDS = 0.3
+"""A request that needs longer to reach its reservation waits for a slot or the journal, and must not block others."""
+
+_BLOCKED_RETRY_DELAY_SECONDS = 8
+"""Enough for a half-open earlier attempt to be detected and cancelled, which releases its reservation."""
+
+_LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
+    "idempotency_conflict": ("idempotency_conflict", "the Idempotency-Key was used for a different request"),
+    "insufficient_balance": ("insufficient_balance", "the wallet's available balance is less than max_tokens"),
+    "concurrency_limit": ("concurrency_limit", "the wallet has reached its limit of open streams"),
+    "unauthorized": ("unauthorized", "the API key is revoked or its wallet does not exist"),
+    "invalid": ("invalid", "the ledger refused the request's values"),
+    "too_old": ("unavailable", "the ledger has expired or released the request's segment"),
+    "withdrawn": ("unavailable", "this router lost the journal's quorum"),
+}
+_WALLET_REFUSALS = ("insufficient_balance", "concurrency_limit", "unauthorized")
+
+
+class _Step(Enum):
+    HOLDING = auto()
+    JOURNALING = auto()
+    RESERVING = auto()
+    RESERVED = auto()
+    """The hold was lost meanwhile, and another is sought."""
+
+
+@dataclass(slots=True)
+class _PendingRequest:
+    request: NewStream
+    reader: Reader
+    segment: Segment
+    intent: Intent
+    has_waited: bool
+    """For the credits of a closed request."""
+    step: _Step = _Step.HOLDING
+    reserved_credits: int = 0
+
+
+class Admission:
+    """Implements HoldListener."""
+
+    def __init__(
+        self,
+        context: LeaderContext,
+        holds: SlotHolds,
+        allocator: SegmentAllocator,
+        check_process: Callable[[], RequestError | None],
+        attach_reader: Callable[[Reader, str], None],
+    ) -> None:
+        """`check_process` returns why this process takes no new stream, if it does not."""
+        self._context = context
+        self._holds = holds
+        self._allocator = allocator
+        self._check_process = check_process
+        self._attach_reader = attach_reader
+        self._lookup_count = 0
+        self._precheck = WalletPrecheck(context.ledger, context.clock)
+        self._queue = RequestQueue()
+        self._window_claims: ExpiringSet[str] = ExpiringSet(_WINDOW_CLAIM_SECONDS)
+        """The receipts whose reservation is about to be sent."""
+        self._delayed_repeats: deque[tuple[float, NewStream, Reader]] = deque()
+        self.pending_requests: dict[str, _PendingRequest] = {}
+        holds.listener = self
+
+    def admit_request(self, request: NewStream, reader: Reader) -> None:
+        """A repeat may be a hedge, so it waits until a slow ledger has answered the first attempt."""
+        delay_seconds = self._context.ledger.get_latency_seconds() - _SLOW_LEDGER_SECONDS
+        if delay_seconds > 0 and request.key_policy in (KeyPolicy.GENERATED_REPEAT, KeyPolicy.GENERATED_REPLACEMENT):
+            due_time = self._context.clock.monotonic() + min(delay_seconds, _MAX_REPEAT_DELAY_SECONDS)
+            self._delayed_repeats.append((due_time, request, reader))
+        else:
+            self._queue_request(request, reader)
+
+    def count_requests_in_precheck(self) -> int:
+        """Count those that wait for a read of their wallet or of their key, or for room in the ledger's window."""
+        return self._precheck.request_count + self._lookup_count + len(self._queue)
+
+    def check_timeouts(self, now: float) -> None:
+        self._precheck.check_timeouts(now)
+        self._context.prompt_quota.remove_expired_prompts(now)
+        self._context.unpaid_work.decay_counts(now)
+        for pending in list(self.pending_requests.values()):
+            if pending.reader.is_closed:
+                self._abort_request(pending)
+            elif (
+                pending.has_waited
+                and pending.step is _Step.HOLDING
+                and now > pending.reader.get_start_deadline() - _REFUSAL_SECONDS
+            ):
+                self.handle_denial(pending.intent.receipt)
+        self._window_claims.remove_expired(now)
+        while self._delayed_repeats and self._delayed_repeats[0][0] <= now:
+            _, request, reader = self._delayed_repeats.popleft()
+            if not reader.is_closed:
+                self._queue_request(request, reader)
+        while self._queue and self._has_free_window():
+            request, reader, _ = self._queue.take_request()
+            if not reader.is_closed:
+                self._start_request(request, reader)
+        for request, reader, _ in self._queue.take_excess_requests(self._context.ledger.get_outage_seconds(), now):
+            if not reader.is_closed:
+                self._shed_request(request, reader)
+
+    def handle_lost_segment(self, segment: Segment) -> None:
+        """The segment's next leader withdraws the reservations."""
+        for pending in [pending for pending in self.pending_requests.values() if pending.segment is segment]:
+            self._remove_request(pending)
+            self._fail_request(pending.reader, RequestError(*_LEDGER_REFUSALS["withdrawn"]))
+
+    # The steps.
+
+    def _has_free_window(self) -> bool:
+        return self._context.ledger.get_free_window() > len(self._window_claims)
+
+    def _queue_request(self, request: NewStream, reader: Reader) -> None:
+        if not self._queue and self._has_free_window():
+            self._start_request(request, reader)
+        elif (error := self._check_process()) and error.code == "unavailable":
+            self._fail_request(reader, error)
+        else:
+            self._queue.add_request(request, reader, self._context.clock.monotonic())
+
+    def _start_request(self, request: NewStream, reader: Reader, *, is_key_unknown: bool = False) -> None:
+        """A repeat must reach its stream before that is cancelled, so it waits for credits only with an unknown key."""
+        if self._needs_precheck(request) and self._check_process() is None:
+            may_wait = request.waits_for_released_credits and (is_key_unknown or not request.may_be_repeat)
+            callback = partial(self._receive_precheck, request, reader, may_wait)
+            self._precheck.check_request(request, callback, may_wait=may_wait)
+        else:
+            self._hold_slot(request, reader, has_waited=False)
+
+    def _needs_precheck(self, request: NewStream) -> bool:
+        if request.wallet_id in self._precheck.refused_wallet_ids:
+            return True
+        now = self._context.clock.monotonic()
+        if len(self.pending_requests) < self._precheck.get_unchecked_hold_limit(len(self._context.streams), now):
+            return False
+        ledger = self._context.ledger
+        is_ledger_slow = max(ledger.get_latency_seconds(), ledger.get_outage_seconds()) > _SLOW_LEDGER_SECONDS
+        return not is_ledger_slow and not self._holds.is_denial_certain(request, now)
+
+    def _receive_precheck(
+        self, request: NewStream, reader: Reader, has_waited: bool, refusal: ReserveStatus | None
+    ) -> None:
+        if refusal is not None:
+            self._precheck.record_refusal(request.wallet_id, self._context.clock.monotonic())
+            if _must_wait_for_credits(request, refusal, has_waited=has_waited):
+                self._find_key(request, reader, partial(self._start_request, request, reader, is_key_unknown=True))
+            else:
+                self._refuse_new_request(request, reader, _describe_wallet_refusal(request, refusal))
+        elif not reader.is_closed:
+            self._hold_slot(request, reader, has_waited=has_waited)
+
+    def _hold_slot(self, request: NewStream, reader: Reader, *, has_waited: bool) -> None:
+        now = self._context.clock.monotonic()
+        quota, unpaid_work = self._context.prompt_quota, self._context.unpaid_work
+        error = self._check_process() or quota.check_request(request) or unpaid_work.check_request(request)
+        if error := error or self._context.handoffs.histories.crash_limiter.check_request(request, now):
+            self._refuse_new_request(request, reader, error)
+        elif self._holds.is_denial_certain(request, now):
+            self._refuse_new_request(request, reader, _describe_denial(request.model))
+        else:
+            segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
+            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, has_waited)
+            self._window_claims.add(intent.receipt, now)
+            self._holds.start_hold(intent.receipt, request, now)
+
+    def handle_denial(self, receipt: str) -> None:
+        pending = self.pending_requests[receipt]
+        self._abort_request(pending)
+        error = _describe_denial(pending.request.model)
+        if pending.step is _Step.RESERVED:
+            self._fail_request(pending.reader, error)
+        else:
+            self._refuse_new_request(pending.request, pending.reader, error)
+
+    def handle_hold(self, receipt: str, now: float) -> None:
+        pending = self.pending_requests[receipt]
+        if pending.step is _Step.HOLDING:
+            pending.step = _Step.JOURNALING
+            pending.segment.append_record(pending.intent)
+        elif pending.step is _Step.RESERVED:
+            self._accept_request(pending, now)
+
+    def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
+        pending = self.pending_requests.get(intent.receipt)
+        if pending is None:
+            segment.append_record(Reject(intent.stream_index))
+            return
+        pending.step = _Step.RESERVING
+        self._window_claims.discard(intent.receipt)
+        request = pending.request
+        # Such a request gets a partial reservation only after the precheck, which waits for a cancellation's credits.
+        must_precheck_partial = request.waits_for_released_credits and not pending.has_waited
+        operation = Reserve(
+            intent.receipt,
+            request.wallet_id,
+            request.key_id,
+            request.max_tokens,
+            request.is_max_tokens_default and not must_precheck_partial,
+            request.idempotency_key,
+            request.request_hash,
+            request.key_policy is KeyPolicy.GENERATED_REPLACEMENT,
+            model=request.model,
+            created_at=int(self._context.ledger.get_receipt_time()),
+            keyless_attempt=request.keyless_attempt,
+        )
+        self._context.ledger.reserve(operation, partial(self._receive_reserve_result, intent.receipt))
+
+    def _receive_reserve_result(self, receipt: str, result: ReserveResult) -> None:
+        pending, now = self.pending_requests.get(receipt), self._context.clock.monotonic()
+        if pending is None:
+            return
+        if result.status == "reserved":
+            pending.step, pending.reserved_credits = _Step.RESERVED, result.reserved
+            self._accept_request(pending, now)
+            return
+        # The ledger stores its answer, so a refusal is final before its record commits.
+        self._remove_request(pending)
+        pending.segment.append_record(Reject(pending.intent.stream_index))
+        if result.status == "too_old":  # The segment may be dated by this router's clock, before the ledger answered.
+            pending.segment.stop_accepting_streams()
+        if result.status in _WALLET_REFUSALS:
+            self._precheck.record_refusal(pending.request.wallet_id, now)
+            if _must_wait_for_credits(pending.request, result.status, has_waited=pending.has_waited):
+                self._start_request(pending.request, pending.reader, is_key_unknown=True)
+            else:
+                # If a retry's precheck has found the credits, a concurrent request has reserved them since.
+                is_temporary = pending.request.is_keyless_retry and result.status == "insufficient_balance"
+                refusal: ReserveStatus = "concurrency_limit" if is_temporary else result.status
+                self._fail_request(pending.reader, _describe_wallet_refusal(pending.request, refusal))
+            return
+        self._answer_request(pending.reader, result)
+
+    def _accept_request(self, pending: _PendingRequest, now: float) -> None:
+        context, receipt = self._context, pending.intent.receipt
+        if pending.reader.is_closed:
+            self._abort_request(pending)
+        elif error := context.unpaid_work.check_request(pending.request):  # A concurrent request was accepted first.
+            self._abort_request(pending)
+            self._fail_request(pending.reader, error)
+        elif slot := self._holds.take_slot(receipt):
+            del self.pending_requests[receipt]
+            opening = Open(
+                pending.intent.stream_index, receipt, int(context.ledger.get_receipt_time()), pending.request
+            )
+            leader = pending.segment.accept_stream(opening, pending.reserved_credits)
+            leader.propose_acceptance(*slot, pending.reader.bind_stream(receipt, context.outbox.local_id, now), now)
+
+    # Refusals.
+
+    def _abort_request(self, pending: _PendingRequest) -> None:
+        """An INTENT that is still on its way is rejected when it commits."""
+        self._remove_request(pending)
+        if pending.step is _Step.HOLDING:
+            pending.segment.count_allocated_receipt(-1)
+        elif pending.step is not _Step.JOURNALING:
+            pending.segment.withdraw_intent(pending.intent)
+
+    def _remove_request(self, pending: _PendingRequest) -> None:
+        del self.pending_requests[pending.intent.receipt]
+        self._window_claims.discard(pending.intent.receipt)
+        self._holds.release_hold(pending.intent.receipt)
+
+    def _refuse_new_request(self, request: NewStream, reader: Reader, error: RequestError) -> None:
+        """A repeat needs neither a slot nor credits, and a refusal would hide a stream that is already billed."""
+        if error.code in ("unavailable", "unauthorized"):
+            self._fail_request(reader, error)
+        else:
+            self._find_key(request, reader, partial(self._fail_request, reader, error))
+
+    def _find_key(self, request: NewStream, reader: Reader, handle_unknown_key: Callable[[], None]) -> None:
+        if request.idempotency_key is None or request.key_policy is KeyPolicy.GENERATED_REPLACEMENT:
+            handle_unknown_key()
+        else:
+            lookup = FindIdempotencyKey(request.wallet_id, request.idempotency_key, request.request_hash)
+            self._lookup_count += 1
+            self._context.ledger.reserve(lookup, partial(self._receive_lookup, reader, handle_unknown_key))
+
+    def _shed_request(self, request: NewStream, reader: Reader) -> None:
+        """Without a lookup, only a request that cannot be a repeat may be told that it has no stream."""
+        code: ErrorCode = "unavailable" if request.may_be_repeat else "overloaded"
+        self._fail_request(reader, RequestError(code, LEDGER_OVERLOAD_MESSAGE))
+
+    def _receive_lookup(self, reader: Reader, handle_unknown_key: Callable[[], None], result: ReserveResult) -> None:
+        self._lookup_count -= 1
+        if result.status == "unknown_key":
+            handle_unknown_key()
+        else:
+            self._answer_request(reader, result)
+
+    def _answer_request(self, reader: Reader, result: ReserveResult) -> None:
+        if result.earlier_receipt is not None:
+            self._attach_reader(reader, result.earlier_receipt)
+        else:
+            self._fail_request(reader, RequestError(*_LEDGER_REFUSALS[result.status]))
+
+    def _fail_request(self, reader: Reader, error: RequestError) -> None:
+        increment_count(self._context.metrics.refusal_counts, error.code)
+        reader.fail(error)
+
+
+def _must_wait_for_credits(request: NewStream, refusal: ReserveStatus, *, has_waited: bool) -> bool:
+    return request.waits_for_released_credits and not has_waited and refusal != "unauthorized"
+
+
+def _describe_wallet_refusal(request: NewStream, refusal: ReserveStatus) -> RequestError:
+    if request.is_keyless_retry and refusal == "concurrency_limit":
+        message = "the wallet's open streams, which may include an earlier attempt of this call, leave no room for it"
+        return RequestError("concurrency_limit", message, retry_after_seconds=_BLOCKED_RETRY_DELAY_SECONDS)
+    return RequestError(*_LEDGER_REFUSALS[refusal])
+
+
+def _describe_denial(model: str) -> RequestError:
+    return RequestError("overloaded", f"no worker of {model=} has a free slot within the wallet's share")

@@ -1,0 +1,1 @@
+"""Whether a stream's caller pays, and what its settlement is."""

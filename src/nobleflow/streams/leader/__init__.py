@@ -1,0 +1,1 @@
+"""One stream at the process that leads it."""

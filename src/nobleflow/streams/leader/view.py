@@ -1,0 +1,63 @@
+"""What the handoff may read of a stream. It changes nothing through this view."""
+
+from collections.abc import Sequence
+
+from nobleflow.dataplane.tables import RowField
+from nobleflow.dataplane.writers import WriterRow
+from nobleflow.protocol.streams import Assignment
+from nobleflow.streams.leader.context import RecordSink
+from nobleflow.streams.state import StreamState
+
+
+class StreamView:
+    """Implements ManagedStream. It is valid until the writer's row is released."""
+
+    __slots__ = ("_segment", "_state", "receipt", "request", "row")
+
+    max_tokens = RowField[int]()
+    next_offset = RowField[int]()
+    last_token_at = RowField[float]()
+
+    def __init__(self, segment: RecordSink, state: StreamState, row: WriterRow) -> None:
+        self._segment = segment
+        self._state = state
+        self.row = row
+        self.receipt = state.opening.receipt
+        self.request = state.opening.request
+
+    @property
+    def writer_handle(self) -> int:
+        return self.row.handle
+
+    @property
+    def missed_heartbeat_at(self) -> float:
+        return self._segment.missed_heartbeat_at
+
+    @property
+    def is_accepted(self) -> bool:
+        return self._state.info is not None
+
+    @property
+    def assignments(self) -> Sequence[Assignment]:
+        return self._state.assignments
+
+    @property
+    def has_lent_slot(self) -> bool:
+        return self._state.has_lent_slot
+
+    @property
+    def prompt_token_count(self) -> int:
+        return self._state.prompt_token_count or self.request.prompt_token_estimate
+
+    @property
+    def context_token_count(self) -> int:
+        return self.prompt_token_count + self._state.token_count
+
+    def get_quorum_silence_seconds(self) -> float:
+        return self._segment.get_quorum_silence_seconds()
+
+    def read_token_ids(self, start_offset: int) -> list[int]:
+        if start_offset >= self._state.token_count:
+            return []
+        token_ids: list[int] = self._state.token_log.get_view().token_ids[start_offset:].tolist()
+        return token_ids

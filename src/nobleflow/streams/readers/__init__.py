@@ -1,0 +1,1 @@
+"""Clients' responses, and the reads of backlogs and ended streams."""

@@ -1,0 +1,157 @@
+"""Answers readers and queries from this member's copy of an ended stream, and deletes such streams."""
+
+from collections.abc import Callable
+from functools import cache, partial
+
+import msgspec
+
+from nobleflow.protocol.identifiers import ProcessId, StreamKey, parse_receipt
+from nobleflow.protocol.ledger import CountResult, RecordDeletion
+from nobleflow.protocol.streams import StreamSummary
+from nobleflow.streams.leader.subscriptions import build_update
+from nobleflow.streams.messages import NOT_FOUND_MESSAGE, Query, QueryResult, Refusal, ReleaseReader, Subscribe
+from nobleflow.streams.segments.table import SegmentTable
+from nobleflow.streams.state import StreamState, decode_archived_stream
+from nobleflow.streams.token_log import TokenView
+
+_CACHED_STREAM_COUNT = 16
+
+_Request = Subscribe | Query
+_Copy = tuple[StreamSummary, Callable[[], TokenView]]
+"""The summary and a function that decodes the tokens, which a query or a claim does not need."""
+
+
+class EndedStreams:
+    def __init__(self, table: SegmentTable) -> None:
+        self._table = table
+        self._context = table.context
+        self._cached_copies: dict[StreamKey, _Copy] = {}
+        """The least recently used first. A long backlog is read in many parts, and items never change."""
+        self._waiting_requests: dict[StreamKey, dict[tuple[ProcessId, int], _Request]] = {}
+        """By the archive item that is being read for them."""
+        self._deletion_requests: dict[StreamKey, dict[tuple[ProcessId, int], _Request]] = {}
+        """By the stream whose deletion the ledger is recording for them."""
+
+    def can_answer(self, receipt: str) -> bool:
+        key = parse_receipt(receipt)
+        item_state = self._table.journal.get_item_state(*key)
+        has_copy = item_state == "present" or self._get_ended_state(key) is not None
+        return item_state in ("expired", "deleted", "nonexistent") or (has_copy and self._is_serving(key))
+
+    def is_deleted(self, receipt: str) -> bool:
+        return self._table.journal.get_item_state(*parse_receipt(receipt)) == "deleted"
+
+    def answer_request(self, process_id: ProcessId, request: _Request) -> None:
+        key, journal, send = parse_receipt(request.receipt), self._table.journal, self._context.outbox.send
+        item_state = journal.get_item_state(*key)
+        if item_state == "expired" or (item_state == "deleted" and is_internal_query(request)):
+            retention = "the stream's tokens are past their retention period"
+            send(process_id, Refusal(_get_request_id(request), "expired", retention))
+        elif item_state == "nonexistent":
+            message = "the stream's journal has closed without it"
+            send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
+        elif self._is_rejected(key):
+            message = "the request of this receipt was withdrawn before its acceptance"
+            send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
+        elif item_state == "deleted":
+            if not is_deletion(request):
+                send(process_id, build_not_found(request))
+            elif journal.delete_archive_item(*key):
+                self._record_deletion(key, process_id, request)
+        elif not self.can_answer(request.receipt):
+            self._table.record_search(request.receipt, process_id)
+            self._release_local_reader(process_id, request)
+            is_leaderless = journal.get_phase(key.segment_id) == "active" and journal.get_leader(key.segment_id) is None
+            if is_leaderless and isinstance(request, Subscribe) and request.needs_info:
+                send(process_id, ReleaseReader(request.reader_id, is_leaderless=True))
+        elif (state := self._get_ended_state(key)) is not None:
+            self._send_answer(
+                process_id, request, (state.build_summary(includes_prompt=True), state.token_log.get_view)
+            )
+        elif (copy := self._cached_copies.pop(key, None)) is not None:
+            self._cached_copies[key] = copy
+            self._send_answer(process_id, request, copy)
+        else:
+            self._read_item(key, process_id, request)
+
+    def _is_rejected(self, key: StreamKey) -> bool:
+        segment = self._table.segments.get(key.segment_id)
+        return segment is not None and key.stream_index in segment.rejected_indexes
+
+    def _record_deletion(self, key: StreamKey, process_id: ProcessId, request: _Request) -> None:
+        def confirm_deletion(_: CountResult) -> None:
+            for (asker_id, _request_id), waiting_request in self._deletion_requests.pop(key).items():
+                self._context.outbox.send(asker_id, build_not_found(waiting_request))
+
+        if key not in self._deletion_requests:
+            self._context.ledger.record_deletion(RecordDeletion(*key), confirm_deletion)
+        self._deletion_requests.setdefault(key, {})[process_id, _get_request_id(request)] = request
+
+    def _is_serving(self, key: StreamKey) -> bool:
+        return self._table.journal.get_phase(key.segment_id) in ("active", "closed")
+
+    def _get_ended_state(self, key: StreamKey) -> StreamState | None:
+        segment = self._table.segments.get(key.segment_id)
+        state = segment.streams.get(key.stream_index) if segment else None
+        return state if state and state.end else None
+
+    def _read_item(self, key: StreamKey, process_id: ProcessId, request: _Request) -> None:
+        is_reading = key in self._waiting_requests
+        self._waiting_requests.setdefault(key, {})[process_id, _get_request_id(request)] = request
+        if not is_reading:
+            self._table.journal.read_archive_item(*key, partial(self._receive_item, key))
+        if key in self._waiting_requests:
+            self._release_local_reader(process_id, request)  # This disk may hang, so it asks the others too.
+
+    def _receive_item(self, key: StreamKey, data: bytes | None) -> None:
+        requests = self._waiting_requests.pop(key)
+        if data is None:
+            for (process_id, _), request in requests.items():
+                self._release_local_reader(process_id, request)
+            return
+        archived = decode_archived_stream(data)
+        copy = self._cached_copies[key] = archived.summary, cache(archived.get_tokens)
+        if len(self._cached_copies) > _CACHED_STREAM_COUNT:
+            del self._cached_copies[next(iter(self._cached_copies))]
+        for (process_id, _), request in requests.items():
+            self._send_answer(process_id, request, copy)
+
+    def _send_answer(self, process_id: ProcessId, request: _Request, copy: _Copy) -> None:
+        (summary, read_tokens), context, send = copy, self._context, self._context.outbox.send
+        info, is_provisional = summary.info, not (summary.is_settled or summary.is_settlement_refused)
+        if info.receipt != request.receipt or request.wallet_id not in (None, info.wallet_id):
+            send(process_id, build_not_found(request))
+        elif isinstance(request, Subscribe):
+            tokens = read_tokens()
+            if vocabulary := context.vocabularies.find_vocabulary(info.receipt, info.model, tokens.vocabulary_digest):
+                send(process_id, build_update(request, info, context.token_store, tokens, vocabulary, summary.end))
+            else:
+                self._release_local_reader(process_id, request)
+        elif request.deletes:
+            if not is_provisional:  # Until then, its leader serves the stream without asking the ledger.
+                self._table.journal.delete_archive_item(*parse_receipt(request.receipt))
+        else:
+            if not request.includes_prompt:
+                summary = msgspec.structs.replace(summary, generation_request=b"")
+            send(process_id, QueryResult(request.request_id, summary, is_provisional))
+
+    def _release_local_reader(self, process_id: ProcessId, request: _Request) -> None:
+        """A local lease never times out. Any other asker repeats its request to all members."""
+        if isinstance(request, Subscribe) and process_id == self._context.outbox.local_id:
+            self._context.outbox.send(process_id, ReleaseReader(request.reader_id))
+
+
+def is_deletion(request: _Request) -> bool:
+    return isinstance(request, Query) and request.deletes
+
+
+def is_internal_query(request: _Request) -> bool:
+    return isinstance(request, Query) and request.is_internal
+
+
+def build_not_found(request: _Request) -> Refusal:
+    return Refusal(_get_request_id(request), "not_found", NOT_FOUND_MESSAGE)
+
+
+def _get_request_id(request: _Request) -> int:
+    return request.reader_id if isinstance(request, Subscribe) else request.request_id

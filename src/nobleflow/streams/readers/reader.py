@@ -1,0 +1,381 @@
+"""One client response. It finds the stream's source and asks for what its output lacks."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from nobleflow.cluster.lease import SourceLease
+from nobleflow.cluster.lease_table import LeaseTable
+from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.reachability import Reachability
+from nobleflow.dataplane.batches import TextBatch
+from nobleflow.dataplane.readers import ReaderTable, TokenOutput
+from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.timeouts import SEARCH_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.streams.interface import StreamSink
+from nobleflow.streams.messages import (
+    MAX_READERS_PER_RECEIPT,
+    READER_LIMIT_MESSAGE,
+    SHORT_BACKLOG_TOKENS,
+    ReaderUpdate,
+    Subscribe,
+    Unsubscribe,
+)
+from nobleflow.streams.readers.replay_queue import ReplayQueue
+from nobleflow.streams.readers.shares import ReaderShares
+
+_CONGESTED_TIMEOUT_FACTOR = 2.0
+GUARANTEED_READERS_PER_RECEIPT = 4
+MAX_EXTRA_READERS = 256
+"""Beyond the first of each stream, in one process. Each costs nearly as much as a stream, and nobody pays for it."""
+
+DeletionCheck = Callable[[str, str, ProcessId | None, Callable[[RequestError | None], None]], None]
+"""`QueryTable.check_deletion`."""
+
+
+@dataclass(slots=True)
+class ReaderContext:
+    clock: Clock
+    outbox: Outbox
+    reachability: Reachability
+    outputs: ReaderTable
+    readers: dict[int, "Reader"]
+    start_deadlines: dict["Reader", float]
+    """The readers whose stream is not accepted yet, oldest first."""
+    leases: LeaseTable["Reader"]
+    replay_queue: ReplayQueue["Reader"]
+    reader_counts: Counter[str]
+    """By receipt."""
+    pending_closes: dict[int, tuple[SourceLease, Unsubscribe]]
+    """By reader id: the cancelling closes that no leader has confirmed."""
+    shares: ReaderShares = field(default_factory=ReaderShares)
+
+    def find_exceeded_limit(self, receipt: str) -> str | None:
+        counts = self.reader_counts
+        if counts[receipt] > MAX_READERS_PER_RECEIPT:
+            return READER_LIMIT_MESSAGE
+        if counts[receipt] > GUARANTEED_READERS_PER_RECEIPT and counts.total() - len(counts) > MAX_EXTRA_READERS:
+            return f"the stream has {GUARANTEED_READERS_PER_RECEIPT} readers, and this router has no room for more"
+        return None
+
+    def build_unavailable_error(self, receipt: str, message: str) -> RequestError:
+        members = self.reachability.list_serving_routers(receipt)
+        return RequestError("unavailable", message, router_urls=[member.client_url for member in members])
+
+
+class Reader:
+    __slots__ = (
+        "_answered_challenge",
+        "_challenge",
+        "_context",
+        "_held_update",
+        "_is_paused",
+        "_is_replay_granted",
+        "_output",
+        "_owner_wallet_id",
+        "_receipt",
+        "_requested_offset",
+        "_wallet_id",
+        "cancels_on_close",
+        "check_deletion",
+        "is_caller",
+        "is_closed",
+        "is_non_streaming",
+        "is_started",
+        "lease",
+        "reader_id",
+        "sink",
+    )
+
+    def __init__(self, context: ReaderContext, wallet_id: str | None, next_offset: int, sink: StreamSink) -> None:
+        self._context = context
+        self._output = TokenOutput(context.outputs, next_offset, self._request_missing_tokens)
+        self.reader_id = self._output.row.handle
+        self._wallet_id = wallet_id
+        self._requested_offset = next_offset
+        self.sink = sink
+        self._receipt = self._owner_wallet_id = ""
+        self.lease: SourceLease | None = None
+        self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
+        self._challenge: float | None = None
+        self._answered_challenge: float | None = None
+        self.is_caller = False
+        """Its request creates the stream, or repeats that creation."""
+        self.is_non_streaming = self.cancels_on_close = False
+        """As in a caller's NewStream."""
+        self.check_deletion: DeletionCheck | None = None
+        """Set while the stream may have been deleted before the request arrived. The response starts only after it."""
+        self._held_update: ReaderUpdate | None = None
+        context.readers[self.reader_id] = self
+        context.start_deadlines[self] = context.clock.monotonic() + START_TIMEOUT_SECONDS
+
+    @property
+    def _next_offset(self) -> int:
+        return self._output.row.next_offset
+
+    def get_start_deadline(self) -> float:
+        return self._context.start_deadlines[self]
+
+    def acquire_share(self, owner_wallet_id: str) -> bool:
+        """Count the reader among that wallet's, or fail it and return False."""
+        if error := self._context.shares.check_wallet(owner_wallet_id):
+            self.fail(error)
+            return False
+        self._owner_wallet_id = owner_wallet_id
+        self._context.shares.count_reader(owner_wallet_id, 1)
+        return True
+
+    def bind_stream(self, receipt: str, source_id: ProcessId | None, now: float) -> Subscribe:
+        """Name the stream, and return the request that attaches the reader. A reader beyond the limit fails."""
+        self._receipt = receipt
+        self._context.reader_counts[receipt] += 1
+        if message := self._context.find_exceeded_limit(receipt):
+            self.fail(RequestError("concurrency_limit", message))
+            return self._build_request()
+        self.lease = SourceLease(receipt, self._context.outbox.local_id, source_id, now)
+        self._context.leases.add_lease(self.lease, self)
+        if not self.is_caller:  # Its stream may be stalled, so its request does not wait for the tick.
+            self._context.outbox.request_proposal()
+        return self._build_request()
+
+    def subscribe(self, now: float) -> None:
+        if self.lease is not None and not self.is_closed:
+            request = self._build_request(self._context.leases.start_renewal(self.lease))
+            self.lease.send_renewal(self._context.outbox, request, now)
+
+    def request_backlog_part(self, now: float) -> None:
+        self._is_replay_granted = True
+        self.subscribe(now)
+
+    # The sink's controls.
+
+    def pause(self) -> None:
+        self._set_paused(True)
+
+    def resume(self) -> None:
+        self._set_paused(False)
+
+    def _set_paused(self, is_paused: bool) -> None:
+        if is_paused != self._is_paused:
+            self._is_paused = is_paused
+            self._output.set_enabled(self.is_started and not is_paused)
+            self.subscribe(self._context.clock.monotonic())
+
+    def report_silence(self) -> None:
+        if self._answered_challenge is not None:
+            self._challenge = self._answered_challenge = None
+            self.subscribe(self._context.clock.monotonic())
+
+    def close(
+        self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
+    ) -> None:
+        if not self.is_closed and self.lease is not None:
+            cancels = is_by_client and self.cancels_on_close
+            message = Unsubscribe(
+                self._receipt, self.reader_id, cancels, has_missed_receipt, self.sink.first_reader_id, has_successor
+            )
+            if cancels:
+                self._context.pending_closes[self.reader_id] = self.lease, message
+            self.lease.send_renewal(self._context.outbox, message, self._context.clock.monotonic())
+            self._leave_local_source(self.lease)
+        self._unregister()
+        self._output.release()
+
+    def _abandon_lease(self, lease: SourceLease) -> None:
+        """Let a remote subscription expire, so that its leader attributes the loss to this router."""
+        self._context.leases.remove_lease(lease)
+        self._leave_local_source(lease)
+        self.lease = None
+
+    def _leave_local_source(self, lease: SourceLease) -> None:
+        """A search also asks this process, whose subscription never expires, even if its answer was not used."""
+        if not lease.is_local:
+            self._context.outbox.send(self._context.outbox.local_id, Unsubscribe(self._receipt, self.reader_id))
+
+    # The source's messages.
+
+    def _request_missing_tokens(self) -> None:
+        self.subscribe(self._context.clock.monotonic())
+
+    def receive_update(self, source_id: ProcessId, update: ReaderUpdate, now: float) -> None:
+        lease = self.lease
+        if lease is None or lease.source_id not in (source_id, None):
+            return
+        self._context.leases.confirm_lease(lease, source_id, update.granted_id, now)
+        is_withdrawn = update.end is not None and update.end.is_withdrawn
+        if self.check_deletion and update.info and update.info.receipt == self._receipt and not is_withdrawn:
+            is_checking, self._held_update = self._held_update is not None, update
+            if not is_checking:
+                leader_id = None if update.end else source_id
+                self.check_deletion(self._receipt, update.info.wallet_id, leader_id, self._finish_deletion_check)
+        else:
+            self._apply_update(update, now)
+
+    def _finish_deletion_check(self, error: RequestError | None) -> None:
+        update, self._held_update, self.check_deletion = self._held_update, None, None
+        if error:
+            self.fail(error)
+        elif update and not self.is_closed:
+            self._apply_update(update, self._context.clock.monotonic())
+
+    def _apply_update(self, update: ReaderUpdate, now: float) -> None:
+        if not self.is_started:
+            if update.info is None and update.requires_proof:
+                self._receive_challenge(update)
+            if update.info is None or update.info.receipt != self._receipt:
+                return
+            if update.end and update.end.is_withdrawn:
+                self.fail(RequestError("unavailable", "the stream of an earlier attempt is being withdrawn"))
+                return
+            if not self._owner_wallet_id and not self.acquire_share(update.info.wallet_id):
+                return
+            self.is_started = True
+            del self._context.start_deadlines[self]
+            self._output.set_enabled(not self._is_paused)
+            self.sink.start(update.info, self._output)
+        previous_offset = self._next_offset
+        if update.backlog:
+            self._replay_backlog(update.backlog)
+        if self.is_closed:
+            return
+        self._receive_challenge(update)
+        # A buffered reader is beyond the end if END discarded the tokens.
+        if update.end and self._next_offset >= update.end.token_count:
+            self._unregister()
+            self.sink.end(update.end)
+            self._output.release()
+        elif self._is_wrongly_behind(update):
+            self.subscribe(now)
+        # An update that only repeats tokens belongs to a second chain of requests, which ends here.
+        elif update.backlog and self._next_offset == previous_offset:
+            return
+        elif not self._is_paused and self not in self._context.replay_queue:
+            self._request_remainder(update, now)
+
+    def _receive_challenge(self, update: ReaderUpdate) -> None:
+        """A buffered response has few bytes for probes, so its client is verified only if the leader requires it."""
+        if update.challenge is None or update.challenge == self._challenge or update.end:
+            return
+        self._challenge = update.challenge
+        if self.is_non_streaming and not update.requires_proof:
+            self._answer_challenge(update.challenge)
+        else:
+            self.sink.verify_client(partial(self._answer_challenge, update.challenge))
+
+    def _answer_challenge(self, challenge: float) -> None:
+        if challenge == self._challenge:
+            self._answered_challenge = challenge
+            self.subscribe(self._context.clock.monotonic())
+            if self._next_offset:  # The stream is stalled, so the request does not wait for the tick.
+                self._context.outbox.request_proposal()
+
+    def _is_wrongly_behind(self, update: ReaderUpdate) -> bool:
+        """Live tokens overtook the request, by more than its answer holds, so the source has stopped sending them."""
+        answered_offset = update.get_end_offset(self._requested_offset)
+        return answered_offset < update.token_count <= self._next_offset and not self._is_paused
+
+    def _replay_backlog(self, backlog: TextBatch) -> None:
+        clock = self._context.clock
+        started_at = clock.monotonic()
+        self._context.outputs.write_tokens(backlog)
+        if self._is_replay_granted:
+            self._is_replay_granted = False
+            self._context.replay_queue.budget.charge_work(clock.monotonic() - started_at, clock.monotonic())
+
+    def _request_remainder(self, update: ReaderUpdate, now: float) -> None:
+        backlog_token_count = update.token_count - self._next_offset
+        if backlog_token_count > SHORT_BACKLOG_TOKENS:
+            self._context.replay_queue.add_reader(self, self._owner_wallet_id, backlog_token_count)
+        elif backlog_token_count > 0 or update.end:
+            self.subscribe(now)
+
+    def fail(self, error: RequestError, *, has_successor: bool = False) -> None:
+        if not self.is_closed:
+            if self.lease is not None and self.lease.source_id is None:
+                self._abandon_lease(self.lease)
+            self.close(has_successor=has_successor)
+            self.sink.fail(error)
+
+    def send_comment(self, text: str) -> None:
+        self._output.send_comment(text)
+
+    def redirect_client(self, message: str) -> None:
+        """Fail. The stream is not billed, and keeps its slot until the client returns. A remote lease lapses."""
+        if self.lease is not None and not self.lease.is_local:
+            self.report_silence()
+            self._abandon_lease(self.lease)
+        if self._receipt:
+            self.fail(self._context.build_unavailable_error(self._receipt, message), has_successor=True)
+        else:
+            self.fail(RequestError("unavailable", message))
+
+    def search_source(self, now: float) -> None:
+        assert self.lease is not None
+        self._context.leases.start_search(self.lease, self, now)
+        self.subscribe(now)
+
+    # Timers.
+
+    def renew_lease(self, now: float) -> None:
+        assert self.lease is not None
+        timeout_seconds = SEARCH_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
+        if self.lease.get_search_seconds(now) > timeout_seconds or (self._is_cut_off() and self.is_started):
+            self._send_to_other_router()
+        elif not self._context.leases.skip_renewal(self.lease, now):
+            self.subscribe(now)
+
+    def handle_leaderless_member(self) -> None:
+        """A new reader may need only one member, so it leaves a partition only when that member cannot answer."""
+        if self.lease is not None and self._is_cut_off():
+            self._send_to_other_router()
+
+    def _is_cut_off(self) -> bool:
+        """A client that cannot resume waits for the partition to heal.
+
+        While messages are late, lost probes suggest congestion, to which each reconnection would add.
+        """
+        assert self.lease is not None
+        if self._context.outbox.timeout_factor > _CONGESTED_TIMEOUT_FACTOR:
+            return False
+        is_cut_off = self.lease.source_id is None and self._context.reachability.is_cut_off(self._receipt)
+        return is_cut_off and self.sink.is_resumable
+
+    def _send_to_other_router(self) -> None:
+        message = "this router cannot reach the stream's quorum; resume on another"
+        self.fail(self._context.build_unavailable_error(self._receipt, message))
+
+    def _build_request(self, renewal_id: int = 0) -> Subscribe:
+        is_paused = self._is_paused or self in self._context.replay_queue
+        self._requested_offset = self._next_offset
+        return Subscribe(
+            self._receipt,
+            self.reader_id,
+            self._wallet_id,
+            self._next_offset,
+            not self.is_started,
+            is_paused,
+            self._is_replay_granted,
+            self.is_non_streaming,
+            renewal_id,
+            self.lease is not None and self.lease.source_id is None,
+            self._answered_challenge,
+            self.sink.is_call_attempt,
+            self.sink.first_reader_id,
+        )
+
+    def _unregister(self) -> None:
+        if self._receipt and not self.is_closed:
+            self._context.reader_counts[self._receipt] -= 1
+            if self._context.reader_counts[self._receipt] == 0:
+                del self._context.reader_counts[self._receipt]
+        if self._owner_wallet_id and not self.is_closed:
+            self._context.shares.count_reader(self._owner_wallet_id, -1)
+        self.is_closed = True
+        self._context.start_deadlines.pop(self, None)
+        self._context.readers.pop(self.reader_id, None)
+        self._context.replay_queue.remove_reader(self)
+        if self.lease is not None:
+            self._context.leases.remove_lease(self.lease)

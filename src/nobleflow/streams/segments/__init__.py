@@ -1,0 +1,1 @@
+"""The segments that hold this process's streams, and their members."""

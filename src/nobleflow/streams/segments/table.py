@@ -1,0 +1,395 @@
+"""The segments that this process is a member of: their streams, and the batches of those that it leads."""
+
+import logging
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import count
+from math import inf
+from typing import Protocol
+
+import numpy as np
+
+from nobleflow.cluster.lease import Takeover
+from nobleflow.dataplane.batches import RunBatch
+from nobleflow.dataplane.tables import INDEX_MASK
+from nobleflow.dataplane.token_store import StallCause
+from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.journal.interface import JournalPort
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
+    FindFinishedReceipts,
+    FinishedReceipts,
+    ListDeletions,
+    RecordDeletion,
+    ReleaseSegment,
+    WithdrawReservation,
+)
+from nobleflow.streams.leader.context import LeaderContext
+from nobleflow.streams.leader.stream_leader import StreamLeader
+from nobleflow.streams.messages import LiveTokens
+from nobleflow.streams.records import Assign, Intent, Open, Record, Reject, Tokens, encode_records
+from nobleflow.streams.segments.snapshots import build_parts, restore_parts
+from nobleflow.streams.state import StreamState, apply_entry, decode_archived_digest
+
+logger = logging.getLogger(__name__)
+
+_MAX_ENTRY_BYTES = 256 << 10
+_COMMIT_TIMEOUT_SECONDS = 0.15
+"""After this long without a commit, records wait unproposed, so they are dropped and not billed if the leader fails."""
+
+
+class SegmentEvents(Protocol):
+    def request_flush(self) -> None: ...
+
+    def request_local_delivery(self) -> None: ...
+
+    def handle_committed_intent(self, segment: "Segment", intent: Intent) -> None: ...
+
+    def handle_lost_segment(self, segment: "Segment") -> None: ...
+
+
+class Segment:
+    """One member's copy of a segment's unsettled streams."""
+
+    def __init__(self, segment_id: SegmentId, number: int, table: "SegmentTable") -> None:
+        self.number = number
+        """Names the segment in this process's data plane."""
+        self.segment_id = segment_id
+        self._table = table
+        self.streams: dict[int, StreamState] = {}
+        self._log_indexes = np.zeros(64, np.int64)
+        """By stream index, the row in the token store."""
+        self._token_listeners: dict[StreamLeader, None] = {}
+        """The leaders that wait for tokens to commit."""
+        self.intents: dict[int, Intent] = {}
+        """Those without an OPEN or a REJECT."""
+        self.rejected_indexes: set[int] = set()
+        """Those of the REJECT records that this process has applied. A snapshot omits them."""
+        self.searcher_ids: set[ProcessId] = set()
+        """The processes that asked this follower about one of the segment's streams."""
+        self.is_leading = False
+        self.missed_heartbeat_at = -inf
+        self._lost_leadership_count = 0
+        self.is_forced = False
+        self.accepts_streams = False
+        """Only the process that opened the segment places streams in it, so stream indexes are never reused."""
+        self.allocated_receipt_count = 0
+        """Receipts whose INTENT has not committed, and may still be proposed."""
+        self._commit_deadline = inf
+        """Infinite unless an entry was proposed after the last commit."""
+        self._delay_cause = StallCause.WORKER_DELAY
+        self._clock_offset_seconds = table.context.clock.time() - table.context.clock.monotonic()
+        """Fixed, so that a step of the Unix clock is not taken for a stall."""
+        self._records: list[Record] = []
+        self._size_bytes = 0
+        self._entries: list[bytes] = []
+        self._is_closing = False
+
+    def start_accepting_streams(self) -> None:
+        self.is_leading = self.accepts_streams = True
+        self._table.context.vocabularies.announce_vocabularies(self.segment_id)
+
+    def stop_accepting_streams(self) -> None:
+        self.accepts_streams = False
+
+    def count_allocated_receipt(self, change: int) -> None:
+        self.allocated_receipt_count += change
+
+    def append_record(self, record: Record, size_bytes: int = 0) -> None:
+        if not self._records:
+            self._table.mark_dirty(self)
+        self._records.append(record)
+        self._size_bytes += size_bytes
+        if self._size_bytes > _MAX_ENTRY_BYTES:
+            self._cut_entry()
+
+    def propose_tokens(self, batch: RunBatch) -> None:
+        record = Tokens(batch.runs, batch.token_ids)
+        if self._records and isinstance(previous := self._records[-1], Tokens):
+            self._records.pop()
+            record = Tokens(previous.runs + batch.runs, previous.token_ids + batch.token_ids)
+        self.append_record(record, len(batch.runs) + len(batch.token_ids))
+
+    def get_quorum_silence_seconds(self) -> float:
+        return self._table.journal.get_quorum_silence_seconds(self.segment_id)
+
+    def record_leader_stall(self) -> None:
+        self._delay_cause = max(self._delay_cause, StallCause.LEADER_STALL)
+
+    def convert_to_unix_time(self, monotonic_time: float) -> float:
+        return monotonic_time + self._clock_offset_seconds
+
+    def propose_entries(self) -> None:
+        now = self._table.context.clock.monotonic()
+        if now > self._commit_deadline:
+            self._delay_cause = max(self._delay_cause, StallCause.SLOW_COMMIT)
+            return
+        if self._records:
+            self._cut_entry()
+        for entry in self._entries:
+            self._commit_deadline = min(self._commit_deadline, now + _COMMIT_TIMEOUT_SECONDS)
+            self._table.journal.propose_entry(self.segment_id, entry)
+        self._entries.clear()
+
+    def may_end_stall(self) -> bool:
+        return bool(self._entries) or any(
+            type(record) is Tokens or (type(record) is Assign and record.epoch > 1) for record in self._records
+        )
+
+    def handle_commit(self) -> None:
+        self._commit_deadline = inf
+        if self._records or self._entries:
+            self._table.mark_dirty(self)
+
+    def watch_tokens(self, leader: StreamLeader) -> None:
+        self._token_listeners[leader] = None
+
+    def unwatch_tokens(self, leader: StreamLeader) -> None:
+        self._token_listeners.pop(leader, None)
+
+    def accept_stream(self, opening: Open, max_tokens: int) -> StreamLeader:
+        """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
+        self._table.events.request_local_delivery()
+        return StreamLeader(self._table.context, self, self.add_stream(opening), max_tokens)
+
+    def withdraw_intent(self, intent: Intent) -> None:
+        """Needs no record first: only the leader that proposed an INTENT has its request, so no other can accept it."""
+        reject_intent = self._bind_to_leadership(partial(self.append_record, Reject(intent.stream_index)))
+        self._table.context.ledger.reserve(WithdrawReservation(intent.receipt, intent.wallet_id), reject_intent)
+
+    def close_if_settled(self) -> None:
+        is_settled = not (self.accepts_streams or self.streams or self.intents or self.allocated_receipt_count)
+        if self.is_leading and is_settled and not self._is_closing:
+            self._is_closing = True
+            close_segment = partial(self._table.journal.close_segment, self.segment_id)
+            if self.is_forced:  # The ledger may hold reservations of streams that this copy lacks.
+                ledger = self._table.context.ledger
+                ledger.release_segment(ReleaseSegment(self.segment_id), self._bind_to_leadership(close_segment))
+            else:
+                close_segment()
+
+    def start_leading(self, leaderless_seconds: float) -> None:
+        """An unverified log may be a copy from before the streams' ends. See journal/ledger-confirmation.md."""
+        context, journal = self._table.context, self._table.journal
+        self.missed_heartbeat_at = context.clock.monotonic() - leaderless_seconds
+        if (
+            journal.is_log_unverified(self.segment_id)
+            and not self.is_forced
+            and (receipts := self._list_open_receipts())
+        ):
+            callback = partial(self._receive_finished_receipts, self._lost_leadership_count)
+            context.ledger.find_finished_receipts(FindFinishedReceipts(receipts[:MAX_BULK_ITEMS]), callback)
+        else:
+            self._resume_streams()
+
+    def _list_open_receipts(self) -> list[str]:
+        return [stream.opening.receipt for stream in self.streams.values() if stream.info and stream.end is None]
+
+    def _receive_finished_receipts(self, lost_leadership_count: int, result: FinishedReceipts) -> None:
+        if lost_leadership_count != self._lost_leadership_count:
+            return
+        check_log = partial(self._check_finished_receipts, set(result.receipts))
+        if result.receipts:  # A later leader of the same log may have settled them.
+            self._table.journal.confirm_leadership(self.segment_id, check_log)
+        else:
+            check_log()
+
+    def _check_finished_receipts(self, receipts: set[str]) -> None:
+        if not receipts.isdisjoint(self._list_open_receipts()):
+            logger.error("segment lacks the end of a settled stream", extra={"segment_id": self.segment_id.hex()})
+            self._table.journal.mark_obsolete(self.segment_id)
+        elif not self.is_leading:
+            self._resume_streams()
+
+    def _resume_streams(self) -> None:
+        self._table.journal.mark_log_verified(self.segment_id)
+        self.is_leading, context = True, self._table.context
+        self._delay_cause = StallCause.LEADER_CHANGE
+        for index, stream in self.streams.items():
+            if stream.info is None:
+                self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
+            else:
+                StreamLeader(context, self, stream, stream.info.max_tokens).resume_stream(context.clock.monotonic())
+        for intent in self.intents.values():
+            self.withdraw_intent(intent)
+        for process_id in sorted(self.searcher_ids):
+            self._table.context.outbox.send(process_id, Takeover(self.segment_id))
+        self.searcher_ids.clear()
+
+    def stop_leading(self) -> None:
+        self.is_leading = self.accepts_streams = self._is_closing = False
+        for stream in self.streams.values():
+            if leader := self._table.context.streams.get(stream.opening.receipt):
+                leader.release_stream()
+        self._records, self._entries = [], []
+        self._commit_deadline = inf
+        self._size_bytes = self.allocated_receipt_count = 0
+        self._lost_leadership_count += 1
+
+    def remove_intent(self, stream_index: int) -> None:
+        self.intents.pop(stream_index, None)
+
+    def record_rejection(self, stream_index: int) -> None:
+        self.rejected_indexes.add(stream_index)
+
+    def add_intent(self, intent: Intent) -> None:
+        self.intents[intent.stream_index] = intent
+        if self.is_leading:
+            self.allocated_receipt_count -= 1
+            self._table.events.handle_committed_intent(self, intent)
+
+    def handle_opened_stream(self, stream: StreamState) -> None:
+        """A follower that lacks the vocabulary fetches it now, while the leader is still there."""
+        opening = stream.opening
+        self._table.context.vocabularies.find_vocabulary(
+            opening.receipt, opening.request.model, opening.request.vocabulary_digest
+        )
+
+    def handle_assignment(self, stream: StreamState) -> None:
+        stream.epoch_known_at = self._table.context.clock.monotonic()
+
+    def add_stream(self, opening: Open) -> StreamState:
+        index = opening.stream_index
+        state = self.streams[index] = StreamState(opening, self._table.context.token_store)
+        if index >= len(self._log_indexes):
+            self._log_indexes = np.pad(self._log_indexes, (0, index + 1))
+        self._log_indexes[index] = state.token_log.row.handle & INDEX_MASK
+        return state
+
+    def remove_stream(self, stream_index: int) -> None:
+        self._log_indexes[stream_index] = 0
+        self.streams.pop(stream_index).token_log.release()
+
+    def clear_streams(self) -> None:
+        self.intents.clear()
+        for stream_index in list(self.streams):
+            self.remove_stream(stream_index)
+
+    def append_tokens(self, record: Tokens) -> None:
+        context = self._table.context
+        if record.delay_cause:
+            context.token_store.add_wait_cause(self._log_indexes, record.delay_cause)
+        context.token_store.append_runs(record, self._log_indexes, record.proposed_at)
+        if self.is_leading:
+            context.metrics.delivered_token_count += len(record.token_ids) // 4
+            for process_id, batch in context.token_store.list_deliveries(record, self._log_indexes):
+                context.outbox.send(process_id, LiveTokens(batch))
+            for leader in list(self._token_listeners):
+                leader.handle_committed_tokens()
+
+    def archive_stream(self, stream_index: int, data: bytes) -> None:
+        self._table.journal.write_archive_item(self.segment_id, stream_index, data)
+
+    def _bind_to_leadership(self, action: Callable[[], None]) -> Callable[[object], None]:
+        """Return a callback for the ledger that does nothing once the present leadership has ended."""
+        lost_leadership_count = self._lost_leadership_count
+        return lambda _: action() if self._lost_leadership_count == lost_leadership_count else None
+
+    def _cut_entry(self) -> None:
+        unix_time = self.convert_to_unix_time(self._table.context.clock.monotonic())
+        for record in self._records:
+            if type(record) is Tokens:
+                record.proposed_at, record.delay_cause = unix_time, self._delay_cause
+                self._delay_cause = StallCause.WORKER_DELAY
+        self._entries.append(encode_records(self._records))
+        self._records, self._size_bytes = [], 0
+
+
+class SegmentTable:
+    """The journal's observer."""
+
+    journal: JournalPort
+    """Set after construction, because the journal needs its observer first."""
+
+    def __init__(self, context: LeaderContext, events: SegmentEvents) -> None:
+        self.context = context
+        self.events = events
+        self.segments: dict[SegmentId, Segment] = {}
+        self._segments_by_number: dict[int, Segment] = {}
+        self._segment_numbers = count()
+        self._dirty_segments: dict[Segment, None] = {}
+
+    def get_segment(self, segment_id: SegmentId) -> Segment:
+        segment = self.segments.get(segment_id)
+        if segment is None:
+            segment = self.segments[segment_id] = Segment(segment_id, next(self._segment_numbers), self)
+            self._segments_by_number[segment.number] = segment
+        return segment
+
+    def record_search(self, receipt: str, process_id: ProcessId) -> None:
+        """Tell that process if this one takes over the stream's segment."""
+        segment_id = parse_receipt(receipt).segment_id
+        if segment_id in self.segments or self.journal.get_log_position(segment_id):
+            self.get_segment(segment_id).searcher_ids.add(process_id)
+
+    def list_led_segments(self) -> list[Segment]:
+        return [segment for segment in self.segments.values() if segment.is_leading]
+
+    def receive_runs(self, batch: RunBatch, now: float) -> None:
+        """Propose the tokens that pass their streams' fences, and only then any END that they cause."""
+        writers = self.context.writers
+        accepted_batches, events = writers.accept_runs(batch, now)
+        for segment_number, accepted_batch in accepted_batches:
+            self._segments_by_number[segment_number].propose_tokens(accepted_batch)
+        for kind, handle, value in events:
+            writers.table.get_owner(handle).handle_writer_event(WriterEvent(kind), value, now)
+
+    def mark_dirty(self, segment: Segment) -> None:
+        self._dirty_segments[segment] = None
+        self.events.request_flush()
+
+    def propose_entries(self, is_between_ticks: bool) -> None:
+        """An entry between two ticks costs each member a log write, so only those that may end a stall go then."""
+        for segment in [item for item in self._dirty_segments if not is_between_ticks or item.may_end_stall()]:
+            del self._dirty_segments[segment]
+            segment.propose_entries()
+
+    def force_close(self, segment_id: SegmentId) -> None:
+        """Lead with the local copy and end every open stream as `journal_lost`. Raises ValueError without a copy."""
+        self.journal.force_leadership(segment_id)
+        self.get_segment(segment_id).is_forced = True
+
+    def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
+        segment = self.get_segment(segment_id)
+        segment.handle_commit()
+        apply_entry(segment.streams, payload, segment)
+
+    def build_snapshot(self, segment_id: SegmentId) -> list[bytes]:
+        segment = self.get_segment(segment_id)
+        return build_parts(segment.intents, segment.streams)
+
+    def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
+        segment = self.get_segment(segment_id)
+        segment.clear_streams()
+        restore_parts(parts, segment)
+
+    def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
+        digests = {decode_archived_digest(item).vocabulary_digest for item in items}
+        self.context.vocabularies.require_vocabularies(segment_id, sorted(digests))
+
+    def fetch_dependencies(self) -> int:
+        self.context.vocabularies.check_timeouts(self.journal)
+        return self.context.vocabularies.count_missing_vocabularies()
+
+    def fetch_deletions(self, segment_id: SegmentId, callback: Callable[[list[int]], None]) -> None:
+        self.context.ledger.list_deletions(ListDeletions(segment_id), lambda result: callback(result.stream_indexes))
+
+    def record_deletion(self, segment_id: SegmentId, item_index: int) -> None:
+        self.context.ledger.record_deletion(RecordDeletion(segment_id, item_index), lambda _: None)
+
+    def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
+        segment = self.get_segment(segment_id)
+        self.context.metrics.takeover_count += 1
+        logger.info("took over a segment", extra={"segment_id": segment_id.hex(), "streams": len(segment.streams)})
+        segment.start_leading(leaderless_seconds)
+
+    def stop_leading(self, segment_id: SegmentId) -> None:
+        segment = self.get_segment(segment_id)
+        segment.stop_leading()
+        self.events.handle_lost_segment(segment)
+
+    def release_segment(self, segment_id: SegmentId) -> None:
+        if segment := self.segments.pop(segment_id, None):
+            del self._segments_by_number[segment.number]
+            segment.clear_streams()

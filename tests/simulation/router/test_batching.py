@@ -1,0 +1,222 @@
+"""With default settings, an idle process sends each token at once, and a busy one trades latency for fewer frames."""
+
+from collections import Counter
+from itertools import pairwise
+from math import remainder
+from statistics import median
+
+import pytest
+
+from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.router.core import load as core_load
+from nobleflow.router.core import router_core as core
+from nobleflow.router.core.config import CoreConfig
+from nobleflow.scheduling.workers.session import INITIAL_HOLD_PERIOD_SECONDS
+from nobleflow.streams.segments import allocator as segment_allocator
+from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.events import START_MONOTONIC_TIME
+from tests.simulation.cluster.timing_checks import MAX_ADDED_SECONDS, check_latency, list_emissions
+
+ROUND_TRIP_SECONDS = 0.02
+ANSWER_TOKENS = 70
+MEASURED_SECONDS = 0.5
+TICK_SECONDS = CoreConfig().max_flush_interval_seconds
+
+
+def count_work(router, clients):
+    return Counter(
+        writes=router.write_count,
+        tokens=sum(len(client.token_ids) for client in clients),
+        events=sum(len(client.response.arrivals) for client in clients),
+    )
+
+
+def run_streams(stream_count):
+    """Return the latencies of all tokens, the tokens in each event, and one router's disk writes per second."""
+    cluster = SimulatedCluster().start()
+    cluster.checker.disk_search_interval = 16
+    router = cluster.routers[0]
+    for _ in range(stream_count // 4 + 6):
+        cluster.add_worker(slot_count=5, decode_tokens_per_second=70, round_trip_seconds=ROUND_TRIP_SECONDS)
+    cluster.advance_time(2)
+    clients = [
+        cluster.open_stream(router=cluster.routers[index % 3], answer_length=ANSWER_TOKENS)
+        for index in range(stream_count)
+    ]
+    # A process reviews its load four times a second, and tells its workers with the next ping.
+    cluster.advance_time(0.8)
+    earlier_counts = count_work(router, clients)
+    cluster.advance_time(MEASURED_SECONDS)
+    counts = count_work(router, clients) - earlier_counts
+    cluster.run_until(lambda: not cluster.describe_remaining_work())
+    latencies, checked_count = [], 0
+    for stream in cluster.checker.check_final_state():
+        checked_count += check_latency(cluster, stream, MAX_ADDED_SECONDS)
+        emissions = list_emissions(cluster, stream)
+        latencies += [time - emissions[count - 1].time for time, count in stream.clients[0].response.arrivals]
+    assert checked_count > stream_count * ANSWER_TOKENS / 2
+    return latencies, counts["tokens"] / counts["events"], counts["writes"] / MEASURED_SECONDS
+
+
+def test_idle_process_sends_each_token_at_once():
+    latencies, tokens_per_event, _ = run_streams(4)
+
+    assert median(latencies) < ROUND_TRIP_SECONDS / 2 + 0.015
+    assert tokens_per_event < 1.1
+
+
+def test_busy_process_batches_frames_and_disk_writes():
+    _, tokens_per_event, writes_per_second = run_streams(210)
+
+    assert tokens_per_event > 2
+    assert 0 < writes_per_second < 120
+
+
+@pytest.fixture
+def busy_cluster(monkeypatch, request):
+    """Every process ticks, and the wall clocks differ by thirds of a tick. The parameter is a CPU utilization."""
+    monkeypatch.setattr(core_load, "_IDLE_STREAM_COUNT", -1)
+    monkeypatch.setattr(core_load, "_BUSY_STREAM_COUNT", 0)
+    cluster = SimulatedCluster()
+    for index, router in enumerate(cluster.routers):
+        router.unix_offset_seconds = index * TICK_SECONDS / 3
+        router.start()
+        cluster.advance_time(TICK_SECONDS / 3)
+    cluster.run_until(cluster.is_ready)
+    report_utilization(cluster, getattr(request, "param", 0.0))
+    cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=70, round_trip_seconds=ROUND_TRIP_SECONDS)
+    cluster.advance_time(2)
+    return cluster
+
+
+def measure_latency(cluster, router):
+    """Return the median wait of an event's oldest token, without the worker's network delay."""
+    client = cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    cluster.run_until(lambda: client.is_finished and not cluster.workers[0].agent.jobs)
+    emit_times = [time - START_MONOTONIC_TIME for time in cluster.workers[0].simulated_jobs[-1].emit_times]
+    latencies = (time - emit_times[count] for (_, count), (time, _) in pairwise(client.response.arrivals))
+    return median(latencies) - ROUND_TRIP_SECONDS / 2
+
+
+@pytest.mark.parametrize("router_index", [0, 1, 2])
+def test_token_waits_for_one_tick_whether_or_not_it_is_relayed(busy_cluster, router_index):
+    assert TICK_SECONDS / 2 < measure_latency(busy_cluster, busy_cluster.routers[router_index]) < TICK_SECONDS + 0.005
+
+
+def test_prefill_starts_without_a_tick_between_the_reservation_and_the_worker(busy_cluster):
+    router = busy_cluster.routers[0]
+    busy_cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    busy_cluster.run_until(lambda: router.processes[0].core.get_load().stream_count, step_seconds=0.001)
+    busy_cluster.advance_time(ROUND_TRIP_SECONDS)
+
+    assert busy_cluster.workers[0].agent.jobs
+
+
+def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monkeypatch):
+    review_times = []
+    monkeypatch.setattr(core, "compute_batching_share", lambda _: review_times.append(busy_cluster.events.now) or 1.0)
+
+    busy_cluster.advance_time(10)
+
+    assert round(len(review_times) / len(busy_cluster.routers) / 10) == 4
+
+
+@pytest.mark.parametrize(("streams_per_segment", "expected_segment_count"), [(1, 4), (100, 2)])
+def test_leader_with_four_open_segments_keeps_each_twice_as_long(
+    monkeypatch, streams_per_segment, expected_segment_count
+):
+    monkeypatch.setattr(segment_allocator, "STREAMS_PER_OPEN_SEGMENT", streams_per_segment)
+    cluster = SimulatedCluster(router_count=5, config=CoreConfig(segment_duration_seconds=2)).start()
+    for _ in range(8):
+        cluster.add_worker(slot_count=5)
+    cluster.advance_time(2)
+
+    def open_streams():
+        clients = [cluster.open_stream(router=cluster.routers[0], answer_length=900, max_tokens=900) for _ in range(4)]
+        cluster.advance_time(3)
+        return {parse_receipt(client.receipt).segment_id for client in clients}
+
+    open_streams()
+
+    assert len(open_streams() | open_streams()) == expected_segment_count
+
+
+def test_follower_applies_entries_between_ticks_and_not_before_its_log_write(busy_cluster, monkeypatch):
+    client = busy_cluster.open_stream(router=busy_cluster.routers[0], answer_length=500, max_tokens=500)
+    busy_cluster.run_until(lambda: client.token_ids)
+    journal = busy_cluster.routers[1].processes[0].core.journal
+    replica = journal._replicas[parse_receipt(client.receipt).segment_id]
+
+    def receive_without_applying(*arguments, receive_message=journal.receive_message):
+        applied_index = replica.applied_index
+        receive_message(*arguments)
+        assert replica.applied_index == applied_index
+
+    monkeypatch.setattr(journal, "receive_message", receive_without_applying)
+    busy_cluster.run_until(lambda: replica.applied_index > 50)
+    assert not client.is_finished
+
+
+def test_proposal_between_ticks_leaves_a_new_streams_records_to_the_tick(busy_cluster, monkeypatch):
+    router = busy_cluster.routers[0]
+    ticks, journal, phases = router.processes[0].core._ticks, router.processes[0].core.journal, []
+
+    def record_phase(*arguments, propose_entry=journal.propose_entry):
+        phases.append(remainder(ticks.get_tick_time(), TICK_SECONDS))
+        propose_entry(*arguments)
+
+    monkeypatch.setattr(journal, "propose_entry", record_phase)
+    client = busy_cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    while not client.receipt:
+        ticks.request_proposal()
+        busy_cluster.advance_time(0.005)
+
+    assert len(phases) >= 2 and max(map(abs, phases)) < 0.005
+
+
+def report_utilization(cluster, utilization):
+    for _ in range(16):
+        cluster.routers[0].processes[0].core.report_cpu_utilization(utilization)
+    cluster.advance_time(1)
+
+
+def test_workers_hold_tokens_only_while_the_cpu_is_nearly_full(busy_cluster):
+    for utilization, is_hold_expected in [(0.6, False), (0.92, True), (0.6, False)]:
+        report_utilization(busy_cluster, utilization)
+
+        assert (measure_latency(busy_cluster, busy_cluster.routers[0]) > 1.6 * TICK_SECONDS) == is_hold_expected
+
+
+@pytest.mark.parametrize(("busy_cluster", "is_hold_expected"), [(0.2, False), (0.6, True)], indirect=["busy_cluster"])
+def test_new_worker_holds_tokens_at_first_unless_the_process_has_cpu_to_spare(busy_cluster, is_hold_expected):
+    assert (measure_latency(busy_cluster, busy_cluster.routers[0]) > 1.5 * TICK_SECONDS) == is_hold_expected
+
+    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
+
+    assert measure_latency(busy_cluster, busy_cluster.routers[0]) < TICK_SECONDS + 0.005
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_tick_grows_by_half_before_workers_hold_tokens_whatever_the_peers_ticks(busy_cluster, router_index):
+    for utilization, tick_share in [(0.8, 1), (0.852, 1.5), (0.7, 1.5), (0.6, 1)]:
+        report_utilization(busy_cluster, utilization)
+
+        latency_seconds = measure_latency(busy_cluster, busy_cluster.routers[router_index])
+
+        assert -0.015 < latency_seconds - tick_share * TICK_SECONDS < 0.005
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_parts_of_a_long_resume_do_not_wait_for_a_tick_each(busy_cluster, router_index):
+    token_count = 4000
+    client = busy_cluster.open_stream(router=busy_cluster.routers[0], answer_length=token_count, max_tokens=token_count)
+    busy_cluster.run_until(lambda: client.is_finished, timeout_seconds=120)
+    started_at = busy_cluster.events.now
+
+    reader = Client(busy_cluster, client.request, client.receipt)
+    reader.connect(busy_cluster.routers[router_index])
+    busy_cluster.run_until(lambda: reader.is_finished, step_seconds=0.01)
+
+    assert reader.token_ids == client.token_ids and len(reader.token_ids) == token_count
+    assert busy_cluster.events.now - started_at < 3 * TICK_SECONDS

@@ -1,0 +1,21 @@
+"""Lost packets cost time while they last, and must not start a storm of elections, searches and reconnections."""
+
+import pytest
+
+from nobleflow.cluster.congestion import CongestionMonitor
+from tests.support.simulation.router_scenarios import assert_recovery, congest_routers
+
+
+@pytest.mark.parametrize("router_count", [1, 8])
+def test_cluster_recovers_from_congestion(router_count):
+    cluster, load = congest_routers(router_count)
+    assert not load.counts["interrupted"]
+    assert_recovery(cluster, load)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_fixed_timeouts_would_keep_the_cluster_down(monkeypatch):
+    monkeypatch.setattr(CongestionMonitor, "record_frame", lambda *arguments: None)
+    cluster, load = congest_routers(8)
+    with pytest.raises(AssertionError):
+        assert_recovery(cluster, load)

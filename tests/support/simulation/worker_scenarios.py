@@ -1,0 +1,143 @@
+"""Steps that the simulation tests of workers and handoffs share."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.worker import Claim, ClaimResult, Prepare, Refused
+from tests.simulation.cluster.attrition import drain_router
+from tests.simulation.cluster.behaviors import Trait
+from tests.simulation.cluster.cluster import SimulatedCluster
+
+
+class RecordClaimResults(Trait):
+    def __init__(self):
+        self.results = []
+
+    def filter_received(self, worker, frame):
+        if isinstance(frame, ClaimResult):
+            self.results.append((frame.status, frame.amount))
+        return [frame]
+
+
+def send_claim(worker, receipt):
+    """Claim the first epoch, and return the answers that the worker gets meanwhile."""
+    worker.behavior = [recorder := RecordClaimResults()]
+    worker.link.send_frame(Claim(receipt, 1))
+    worker.cluster.advance_time(0.3)
+    return set(recorder.results)
+
+
+NEW_MODEL = replace(SIMULATED_MODEL, fingerprint="simulated-2")
+
+
+def start_stream(cluster, answer_length=200, **fields):
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=answer_length, max_tokens=1000, **fields)
+    cluster.run_until(lambda: len(client.token_ids) > 10)
+    return client
+
+
+def create_cluster_with_one_old_router():
+    """Only the first router serves the model of the workers."""
+    cluster = SimulatedCluster().start()
+    cluster.config = replace(cluster.config, models=(NEW_MODEL,))
+    for router in cluster.routers[1:]:
+        drain_router(cluster, router)
+        router.kill()
+        router.start()
+        cluster.run_until(cluster.is_ready)
+        cluster.advance_time(2)
+    return cluster
+
+
+LONG_PROMPT_LENGTH = 20_000
+
+
+def replace_long_preparations(cluster, prepare_long_job):
+    """Return the list to which each worker is added when it gets a long prompt."""
+    affected_workers = []
+
+    def patch_worker(worker):
+        prepare_job, remove_job = worker.generator.prepare_job, worker.generator.remove_job
+
+        def select_preparation(job):
+            if len(job.request.prompt_token_ids) < LONG_PROMPT_LENGTH:
+                prepare_job(job)
+            else:
+                affected_workers.append(worker)
+                prepare_long_job(worker, job, prepare_job)
+
+        worker.generator.prepare_job = select_preparation
+        worker.generator.remove_job = lambda job: job.is_accepted and remove_job(job)
+        update_job = worker.generator.update_job
+        worker.generator.update_job = lambda job: job.is_accepted and update_job(job)
+
+    for worker in cluster.workers:
+        patch_worker(worker)
+    return affected_workers
+
+
+def crash_back_end(worker, job, _):
+    worker.machine.call_later(1, lambda: (worker.agent.handle_harmful_job(job), worker.drop()))
+
+
+def settle_stream(cluster, client):
+    cluster.run_until(lambda: client.is_finished and cluster.ledger.get_record(client.receipt).state == "settled")
+    return cluster.ledger.state.earnings
+
+
+def list_quarantined_ids(cluster):
+    return sorted(
+        {id_ for process in cluster.list_processes() for id_ in process.core.histories.find_quarantined_workers()}
+    )
+
+
+def pause_routers(cluster, routers, seconds):
+    for router in routers:
+        router.pause()
+    cluster.advance_time(seconds)
+    for router in routers:
+        router.resume()
+        cluster.checker.resumed_at[router.router_id] = cluster.events.now
+
+
+ATTRACTIVE_PROFILE = {"prefill_tokens_per_second": 100_000, "slot_count": 8, "round_trip_seconds": 0.01}
+
+
+def intercept_frames(worker, frame_types, handle_frame):
+    handle_other_frame = worker.agent.handle_frame
+    worker.agent.handle_frame = lambda frame: (handle_frame if isinstance(frame, frame_types) else handle_other_frame)(
+        frame
+    )
+
+
+def fail_jobs(worker):
+    intercept_frames(worker, Prepare, lambda frame: worker.agent._link.send(Refused(frame.receipt, "failed")))
+
+
+class ServeNoStream(Trait):
+    def filter_received(self, worker, frame):
+        if isinstance(frame, Prepare) and not frame.is_standby:
+            worker.link.send_frame(Refused(frame.receipt, "full"))
+            return []
+        return [frame]
+
+
+def create_cluster(worker_count, **first_profile):
+    cluster = SimulatedCluster().start()
+    for index in range(worker_count):
+        cluster.add_worker(router=cluster.routers[index % 3], slot_count=3).max_slots = DEFAULT_MAX_SLOTS
+    first = cluster.workers[0]
+    first.profile = first.generator.profile = replace(first.profile, **first_profile)
+    cluster.advance_time(2.5)
+    return cluster
+
+
+def count_prompts(cluster, request_count, interval_seconds, **fields):
+    for _ in range(request_count):
+        cluster.open_stream(**fields)
+        cluster.advance_time(interval_seconds)
+    return Counter({worker: len(worker.list_jobs()) for worker in cluster.workers})
