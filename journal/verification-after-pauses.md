@@ -33,35 +33,35 @@ to 0.61 s, it detected nothing: a starved iteration consists of many short steps
 ## Measurements
 
 `nobleflow bench` ran for 45 s with the evening peak's requests, answers of at most 700 tokens, and three routers on one core. The
-machine was busy with other work, so many runs were invalid (*) because the load generator lagged. "All" is the simple alternative,
+machine was busy with other work, so many runs were invalid (\*) because the load generator lagged. "All" is the simple alternative,
 which verifies every reader after any gap of 0.1 s. Each cell lists its runs, and stalls are in seconds.
 
 A saturated core (scale 0.032), with one router killed:
 
 | Variant | Streams verified | Tokens/s | p99 stall of unaffected streams | Violations |
 |---|---|---|---|---|
-| Before | 0, 0, 0 | 56,158*, 59,734*, 59,736 | 0.71, 0.59, 0.44 | None |
-| All | 11,287, 9,305, 0 | 27,462*, 20,874*, 59,155 | 18.6, 0.77, 0.41 | In the first two runs |
-| **The rule** | 0, 1, 0 | 60,028*, 59,104*, 59,207 | 0.57, 0.39, 0.36 | None |
+| Before | 0, 0, 0 | 56,158\*, 59,734\*, 59,736 | 0.71, 0.59, 0.44 | None |
+| All | 11,287, 9,305, 0 | 27,462\*, 20,874\*, 59,155 | 18.6, 0.77, 0.41 | In the first two runs |
+| **The rule** | 0, 1, 0 | 60,028\*, 59,104\*, 59,207 | 0.57, 0.39, 0.36 | None |
 
 "All" collapsed in two of three runs, and in a fourth at scale 0.035: it rejected over 60% of the requests, and each verification caused
 the next. With a busy loop on the same core (scale 0.03), the rule and the old code ran side by side twice:
 
 | Variant | Late iterations | Streams verified | Tokens/s | p99 stall of unaffected streams | CPU, µs/token |
 |---|---|---|---|---|---|
-| Before | 4, 85* | 0, 0 | 55,023, 52,536 | 0.36, 0.68 | 13.3, 16.5 |
-| **The rule** | 4, 80* | 0, 6 | 55,097, 51,848 | 0.38, 0.69 | 13.7, 16.6 |
+| Before | 4, 85\* | 0, 0 | 55,023, 52,536 | 0.36, 0.68 | 13.3, 16.5 |
+| **The rule** | 4, 80\* | 0, 6 | 55,097, 51,848 | 0.38, 0.69 | 13.7, 16.6 |
 
 Fourteen `SIGSTOP`s of 0.3 s (scale 0.022):
 
 | Variant | Streams verified | p50 stall at the seventh | p99 added latency | CPU, µs/token |
 |---|---|---|---|---|
-| Before | 0, 0, 0 | 0.37, 0.37, 0.40 | 0.36, 0.32, 0.37 | 17.1, 15.5, 18.2 |
+| Before | 0, 0, 0, 0, 0 | 0.37, 0.37, 0.40, 0.40, 0.37 | 0.36, 0.32, 0.37, 0.33, 0.34 | 17.1, 15.5, 18.2, 16.1, 16.5 |
 | All | 4,263, 4,286 | 0.52, 0.60 | 0.43, 0.48 | 16.0, 17.7 |
-| **The rule** | 59, 51, 48 | 0.49*, 0.45*, 0.38* | 0.41, 0.38, 0.38 | 19.0, 18.9, 18.4 |
+| **The rule** | 59, 51, 48, 50, 53 | 0.49\*, 0.45\*, 0.38\*, 0.44, 0.43 | 0.41, 0.38, 0.38, 0.34, 0.36 | 19.0, 18.9, 18.4, 16.3, 16.6 |
 
-The load generator was late in those three runs of the rule and in none of the others, and the median stall of their unaffected streams was
-0.13 s instead of 0.08 s. Only the third run of each ran side by side.
+Only the last three runs of the old code and of the rule ran side by side. In those, the rule used about 1% more CPU, and in the two valid
+pairs the median stall at that pause was 0.04 and 0.06 s longer.
 
 ## The charges on starved machines
 
