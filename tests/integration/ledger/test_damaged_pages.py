@@ -256,3 +256,42 @@ async def test_frozen_rows_need_no_record_of_their_commits(server, ledger, monke
     server.write_pages(server.directory / "data/pg_xact/0000")
 
     assert len((await ledger.execute(ListRevocations(0))).keys) == 4
+
+
+@pytest.mark.parametrize("first_fault", ["zeroed", "corrupt"])
+async def test_repair_keeps_the_readable_rows_of_a_copy_with_an_unreadable_page(server, ledger, first_fault):
+    """The first page of one copy and the second of the other have no common row."""
+    await ledger.create_wallets(WALLET_IDS, 100)
+    paths = [await server.get_file(table) for table in ("wallets", "mirror.wallets")]
+    contents = [path.read_bytes() for path in paths]
+    corrupt_page = b"\xa5" * PAGE_BYTES
+    server.write_pages(paths[0], bytes(PAGE_BYTES) if first_fault == "zeroed" else corrupt_page)
+    server.write_pages(paths[1], contents[1][:PAGE_BYTES] + corrupt_page)
+
+    with contextlib.closing(server.database.create_storage()) as storage:
+        for _ in range(3):
+            await storage.open()
+            with pytest.raises(DamageError):
+                await storage.compare_copies()
+
+    server.write_pages(paths[0], contents[0][:PAGE_BYTES])
+    assert None not in await ledger.get_wallets(WALLET_IDS)
+
+
+async def test_receipts_are_not_repaired_while_the_list_of_their_hours_is_damaged(server, ledger, monkeypatch):
+    monkeypatch.setattr(postgres_partitions, "MAX_HOURLY_TABLES", 1)
+    for age_seconds in (7200, 0):
+        await ledger.execute(build_reserve(age_seconds=age_seconds))
+    with contextlib.closing(server.database.create_storage()) as storage:
+        await storage.merge_partitions()
+        for sql in (
+            "DELETE FROM partitions WHERE partition_time = (SELECT min(partition_time) FROM partitions)",
+            "DO $$ BEGIN UPDATE partitions SET is_exported = true; UPDATE mirror.partitions SET written_at = 0; END $$",
+            "DELETE FROM merged_receipts",
+        ):
+            await server.database.run_sql(sql)
+        with pytest.raises(DamageError):
+            await storage.compare_copies()
+        await storage.open()
+
+    assert len(await server.database.run_sql("TABLE mirror.merged_receipts")) == 1

@@ -30,6 +30,8 @@ _LIST_INDEXES = """
     FROM pg_index WHERE indrelid = $1::text::regclass ORDER BY indisprimary DESC"""
 _PREFER_HEAP = "SET LOCAL enable_seqscan = on; SET LOCAL enable_sort = on; SET LOCAL enable_indexscan = off"
 _PREFER_INDEX = "SET LOCAL enable_seqscan = off; SET LOCAL enable_sort = off; SET LOCAL enable_indexscan = on"
+_PREFER_PAGE_RANGES = f"{_PREFER_HEAP}; SET LOCAL enable_seqscan = off"
+_ALL_PAGES = range(2**32 - 2)
 _DISABLE_TIMEOUTS = "SET LOCAL lock_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = '30s'"
 _BEGIN_REPAIR = f"""BEGIN; {_DISABLE_TIMEOUTS}; SET LOCAL work_mem = '256MB'; SET LOCAL maintenance_work_mem = '256MB';
     {LOCK_TABLE_LAYOUT}; LOCK TABLE totals, mirror.totals"""
@@ -63,14 +65,13 @@ async def repair_damage(connection: asyncpg.Connection, damage: DamageRecord) ->
     suspects = set(damage.suspects)
     tables = await _resolve_suspects(connection, suspects)
     if tables or any(name.startswith("receipts_") for name in suspects):
-        # They decide which receipts exist.
-        for table in ("totals", "partitions"):
-            await _try_repair(connection, table)
-        merged_before = await connection.fetchval("SELECT merged_before FROM totals WHERE shard = 0")
-        if any(is_merged(name, merged_before) for name in suspects):
-            tables.add("merged_receipts")
-        for table in sorted(tables - {"totals", "partitions"}):
-            await _try_repair(connection, table)
+        # These two decide which receipts exist, so a wrong row in them would make the repair delete receipts.
+        if await _try_repair(connection, "totals") and await _try_repair(connection, "partitions"):
+            merged_before = await connection.fetchval("SELECT merged_before FROM totals WHERE shard = 0")
+            if any(is_merged(name, merged_before) for name in suspects):
+                tables.add("merged_receipts")
+            for table in sorted(tables - {"totals", "partitions"}):
+                await _try_repair(connection, table)
         damage.is_confirmed = True
     else:
         damage.needs_comparison.set()
@@ -82,34 +83,33 @@ async def _resolve_suspects(connection: asyncpg.Connection, suspects: Collection
     return tables.intersection(table for (table,) in await connection.fetch(_LIST_TABLES))
 
 
-async def _try_repair(connection: asyncpg.Connection, table: str) -> None:
-    """If it is impossible, the operations that read the damaged rows keep failing."""
+async def _try_repair(connection: asyncpg.Connection, table: str) -> bool:
+    """Return False if it is impossible. Nothing has changed then, and operations on the damaged rows keep failing."""
     async with open_transaction(connection, _BEGIN_REPAIR):
         try:
             async with _open_savepoint(connection):
                 await _repair_table(connection, table)
         except (DamageError, asyncpg.IntegrityConstraintViolationError, *DAMAGE_ERRORS) as error:
             logger.error("table cannot be repaired", extra={"table": table, "reason": str(error)})
+            return False
+    return True
 
 
 async def _repair_table(connection: asyncpg.Connection, table: str) -> None:
     copies = table, f"mirror.{table}"
-    readable_copies = []
     for copy in copies:
         # The planner reads the indexes. REINDEX fails only on a damaged heap, which is then rewritten.
         with suppress(asyncpg.UniqueViolationError, *DAMAGE_ERRORS):
             async with _open_savepoint(connection):
                 await connection.execute(f"REINDEX TABLE {copy}")
-        with suppress(*DAMAGE_ERRORS):
-            async with _open_savepoint(connection):
-                await _read_heap_digest(connection, copy)
-                readable_copies.append(copy)
-    if not readable_copies:
-        raise DamageError(f"both copies of {table=} are unreadable")
     digests = [await _read_verified_digest(connection, copy) for copy in copies]
     if digests[0] is None or digests[0] != digests[1]:
-        await _select_newest_rows(connection, table, readable_copies)
+        page_ranges = {copy: await _find_readable_pages(connection, copy) for copy in copies}
+        await _select_newest_rows(connection, table, page_ranges)
         newest_digest = await _read_heap_digest(connection, "pg_temp.newest")
+        # The rows of an unreadable page are unknown, so only a copy that shows no damage can stand for them.
+        if newest_digest not in digests and any(ranges != [_ALL_PAGES] for ranges in page_ranges.values()):
+            raise DamageError(f"one copy of {table=} has an unreadable page, and the other is damaged too")
         for copy, digest in zip(copies, digests, strict=True):
             if digest != newest_digest:
                 await connection.execute(f"TRUNCATE {copy}; INSERT INTO {copy} TABLE pg_temp.newest")
@@ -119,16 +119,40 @@ async def _repair_table(connection: asyncpg.Connection, table: str) -> None:
         await connection.execute(_RESTART_SEQUENCE)
 
 
-async def _select_newest_rows(connection: asyncpg.Connection, table: str, copies: list[str]) -> None:
+async def _find_readable_pages(connection: asyncpg.Connection, copy: str) -> list[range]:
+    """Return ranges of page indexes, which are [_ALL_PAGES] if no page of the heap causes an error."""
+
+    async def bisect_pages(pages: range) -> list[range]:
+        with suppress(*DAMAGE_ERRORS):
+            async with _open_savepoint(connection):
+                await connection.execute(build_digest_query(f"(SELECT * {_build_page_source(copy, pages)})"))
+                return [pages]
+        if len(pages := pages[: max(page_count - pages.start, 0)]) < 2:
+            return []
+        return await bisect_pages(pages[: len(pages) // 2]) + await bisect_pages(pages[len(pages) // 2 :])
+
+    # If even this fails, as for a damaged index that the planner reads, intact pages would appear unreadable.
+    await connection.execute(f"{_PREFER_PAGE_RANGES}; SELECT {_build_page_source(copy, range(0))}")
+    sql = "SELECT pg_relation_size($1::text::regclass) / current_setting('block_size')::int"
+    page_count = await connection.fetchval(sql, copy)
+    return await bisect_pages(_ALL_PAGES)
+
+
+def _build_page_source(copy: str, pages: range) -> str:
+    return f"FROM {copy} AS stored WHERE ctid >= '({pages.start},0)' AND ctid < '({pages.stop},0)'"
+
+
+async def _select_newest_rows(connection: asyncpg.Connection, table: str, page_ranges: dict[str, list[range]]) -> None:
     """Create the temporary table `newest`. Raise DamageError if a row has two different versions of the same age."""
     (key, _), *_ = await connection.fetch(_LIST_INDEXES, table)
+    sources = [_build_page_source(copy, pages) for copy in page_ranges for pages in page_ranges[copy] or [range(0)]]
     # A frozen row keeps its `xmin`, so the ages are right for 2^32 transactions.
     versions = " UNION ALL ".join(
-        f"SELECT {key}, age(xmin)::bigint & 4294967295 AS age, ROW(stored.*)::{table} AS row FROM {copy} AS stored"
-        for copy in copies
+        f"SELECT {key}, age(xmin)::bigint & 4294967295 AS age, ROW(stored.*)::{table} AS row {source}"
+        for source in sources
     )
     await connection.execute(
-        f"""{_PREFER_HEAP}; CREATE TEMPORARY TABLE newest AS SELECT (row).* FROM (
+        f"""{_PREFER_PAGE_RANGES}; CREATE TEMPORARY TABLE newest AS SELECT (row).* FROM (
                 SELECT row, rank() OVER window_by_age AS rank, lag(row) OVER window_by_age AS previous_row
                 FROM ({versions}) AS versions WHERE {_build_retention_filter(table)}
                 WINDOW window_by_age AS (PARTITION BY {key} ORDER BY age)

@@ -188,6 +188,8 @@ def _translate_errors() -> Iterator[None]:
         if is_damage(error):
             raise DamageError(f"the database is damaged: {error}") from error
         raise StorageUnavailableError(str(error)) from error
+    except OSError as error:
+        raise StorageUnavailableError(str(error)) from error
 
 
 def _convert_placeholders(sql: str) -> str:

@@ -2,13 +2,15 @@
 
 SQLite has no page checksums, and silently drops its log from the first damaged frame on. So each file stores the number
 of its commits, and the sum of the hashes of its rows, which every transaction updates by the rows that it changes.
+An intact file can still be outdated, so a third file holds the number of commits that may have been acknowledged.
 """
 
 import hashlib
 import logging
+import os
 import sqlite3
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +20,7 @@ from nobleflow.ledger.storage.interface import DamageError, read_migrations
 from nobleflow.network.files import sync_path
 
 DIGEST_MODULUS = 2**63
+COMMIT_COUNT_FILE_NAME = "commit-count"
 _CACHE_KIBIBYTES = 128 * 1024
 _LIST_TABLES = """SELECT name FROM sqlite_schema
                   WHERE type = 'table' AND name <> 'last_commit' AND name NOT LIKE 'sqlite%'"""
@@ -51,6 +54,28 @@ def is_damage(error: Exception) -> bool:
 
 def hash_values(*values: object) -> int:
     return int.from_bytes(hashlib.blake2b(_encode_values(values), digest_size=8).digest())
+
+
+def write_commit_count(directory: Path, commit_count: int) -> None:
+    """Call it after both files have the commit, and before any answer. It overwrites one sector, which is atomic."""
+    descriptor = os.open(directory / COMMIT_COUNT_FILE_NAME, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o644)
+    try:
+        os.write(descriptor, commit_count.to_bytes(8) + hash_values(commit_count).to_bytes(8))
+    finally:
+        os.close(descriptor)
+
+
+def verify_commit_count(directory: Path, commit_count: int) -> bool:
+    """Raise DamageError if more than `commit_count` commits were recorded. Return False without a valid record."""
+    path = directory / COMMIT_COUNT_FILE_NAME
+    with suppress(FileNotFoundError):
+        content = path.read_bytes()
+        if int.from_bytes(content[8:16]) == hash_values(expected_count := int.from_bytes(content[:8])):
+            if commit_count < expected_count:
+                message = f"the newest intact file has {commit_count=}, but path={path} has {expected_count=}"
+                raise DamageError(f"every copy of the ledger is damaged: {message}; restore a backup")
+            return True
+    return False
 
 
 def connect_copy(path: Path) -> sqlite3.Connection:
@@ -95,7 +120,13 @@ def rebuild_copies(paths: Sequence[Path]) -> bool:
     """Migrate the newest intact file, and copy it to the other. Return whether that other one was damaged or behind."""
     inspections = {path: _inspect_file(path) for path in paths if path.exists() and path.stat().st_size}
     source_path = _select_source(inspections) or paths[0]
+    source_inspection = inspections.get(source_path)
+    is_current = verify_commit_count(source_path.parent, source_inspection.commit_count if source_inspection else -1)
     (target_path,) = set(paths) - {source_path}
+    target_inspection = inspections.get(target_path, source_inspection)
+    is_target_known = target_inspection and (target_inspection.is_intact or target_inspection == source_inspection)
+    if inspections and not is_current and not is_target_known:
+        raise DamageError(f"path={target_path} and {COMMIT_COUNT_FILE_NAME} are damaged; the other file may be old")
     with closing(connect_copy(source_path)) as source:
         _migrate_copy(source)
         try:

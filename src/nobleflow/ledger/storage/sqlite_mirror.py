@@ -22,7 +22,10 @@ from nobleflow.ledger.storage.sqlite_copies import (
     inspect_copy,
     list_tables,
     read_schema_version,
+    verify_commit_count,
+    write_commit_count,
 )
+from nobleflow.network.files import sync_path
 
 _CANCELLATION_CHECK_INSTRUCTIONS = 1_000_000
 _SELECT_LAST_COMMIT = "SELECT commit_count, digest FROM last_commit"
@@ -106,10 +109,13 @@ class MirroredWriter:
                 raise DamageError(f"the two files have the schemas {version=} and {other_version=}")
             self._copies = list(map(_Copy, connections))
             self._complete_last_commit()
+            verify_commit_count(self._directory, commit_count := _read_last_commit(connections[0])[0])
             for connection in connections:
                 # A killed process can leave a commit that was written but not synced. This write syncs it before any
                 # answer reveals it.
                 connection.execute(f"PRAGMA user_version = {version}")
+            write_commit_count(self._directory, commit_count)
+            sync_path(self._directory)
             self._connections = stack.pop_all()
 
     def close(self) -> None:
@@ -128,6 +134,7 @@ class MirroredWriter:
                     raise DamageError("the database is damaged: a write changed different rows in its two files")
                 own.store_commit(commit, msgspec.msgpack.encode(transaction.statements))
                 other.store_commit(commit, b"")
+                write_commit_count(self._directory, commit[0])
 
     def _complete_last_commit(self) -> None:
         own, other = self._copies
