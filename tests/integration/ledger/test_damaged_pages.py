@@ -11,6 +11,7 @@ import pytest
 from benchmarks.ledger_throughput import require_standbys, run_standby
 from benchmarks.page_faults.sweep import run_trials
 from benchmarks.page_faults.targets import SERVER_PARAMETERS, SKIP_TRANSACTION_IDS
+from nobleflow.ledger.client import LedgerError
 from nobleflow.ledger.service.retention import delete_expired_partitions, expire_partitions
 from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage import comparison, postgres_commit_log, postgres_partitions
@@ -196,7 +197,11 @@ async def test_two_versions_of_the_same_age_are_not_repaired_until_an_operator_s
             with pytest.raises(DamageError):
                 await storage.run_transaction(StateKeys(wallet_ids={"alice"}), lambda _: None)
 
+    with pytest.raises(LedgerError, match="still damaged"):
+        await ledger.execute(Audit())
+
     await server.database.run_sql("UPDATE mirror.wallets SET balance = 100")
+    assert (await ledger.execute(Audit())).violations == []
     assert (await ledger.get_wallets(["alice"]))[0].balance == 100
 
 

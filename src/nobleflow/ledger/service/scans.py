@@ -8,6 +8,7 @@ from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
 from nobleflow.ledger.storage.interface import (
     MAX_LIST_DELAY_SECONDS,
     RECEIPT_COLUMNS,
+    DamageError,
     LedgerStorage,
     Query,
     Row,
@@ -42,6 +43,7 @@ class Scanner:
     def __init__(self, storage: LedgerStorage) -> None:
         self._storage = storage
         self._report_slots = asyncio.Semaphore(MAX_CONCURRENT_REPORTS)
+        self._last_audit_suspects: set[str] = set()
 
     async def run_scan(self, operation: ScanOperation) -> Result:
         timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts) else None
@@ -57,10 +59,22 @@ class Scanner:
                     case ListSelfDealing():
                         return await list_self_dealing(self._storage, operation)
                     case Audit():
-                        await self._storage.compare_copies()
-                        return await audit_ledger(self._storage)
+                        return await self._find_unrepaired_damage() or await audit_ledger(self._storage)
         except TimeoutError:
             return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
+
+    async def _find_unrepaired_damage(self) -> OperationError | None:
+        """New damage raises DamageError, so the client repeats its audit after the repair, but not without end."""
+        repaired_suspects = self._last_audit_suspects - self._storage.damage.suspects
+        self._last_audit_suspects = set()
+        try:
+            await self._storage.compare_copies()
+        except DamageError as error:
+            if tables := sorted(error.suspects & repaired_suspects):
+                return OperationError("conflict", f"{tables=} are still damaged after a repair; see the service's log")
+            self._last_audit_suspects = error.suspects
+            raise
+        return None
 
 
 async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> ReceiptPage:
