@@ -4,7 +4,8 @@ One entry for each design decision: the problem, the options with their numbers,
 Figures are those of the time. The [manual](../README.md#documentation) describes the present.
 
 [`bugs/`](bugs) has one file for each bug: who found it, its cause, the fix, the failed attempts, the test and the cost.
-Those with `Status: open` are the [known issues](../docs/known-issues.md).
+Those with `Status: open` are the [known issues](../docs/known-issues.md), and those with `Status: documented limit` are in
+[the guarantees](../docs/guarantees.md#what-no-system-can-avoid).
 
 | Streams and routers | |
 |---|---|

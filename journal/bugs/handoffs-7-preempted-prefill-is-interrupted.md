@@ -1,6 +1,6 @@
 # handoffs-7: a stream whose worker is healthy is interrupted for another stream's handoff
 
-Status: open
+Status: documented limit
 
 **Found by** the independent tester of the fixes to handoffs (a model).
 
@@ -16,12 +16,13 @@ Status: open
 The test still failed, so that was undone. Without the preemption, the stream with tokens would be interrupted instead,
 and charged.
 
-**Test.** Expected to fail: `test_handoffs_7_handoff_in_a_full_fleet_takes_the_slot_of_a_stream_without_a_token` in
-`tests/known_issues/test_handoff_issues.py`, which is the original test. The shortened one stays in
-`tests/simulation/scheduling/test_warm_standbys.py`, under a name that states its condition.
+**Test.** [The guarantees](../../docs/guarantees.md#two-streams-cannot-share-the-last-slot) state this limit.
+`test_stream_that_loses_the_last_slot_to_a_handoff_is_interrupted_after_10_seconds_at_no_charge` in
+`tests/simulation/scheduling/test_warm_standbys.py` checks it, with the original test's scenario. The shortened one stays there too, under a name that
+states its condition.
 
 **Cost.** None.
 
-**What remains.** The original test requires that both streams complete, and that the first stalls for under 0.7 s. The
+**What remains.** The original test required that both streams complete, and that the first stalls for under 0.7 s. The
 first then holds the only slot until 17.7 s after the loss, so the second has neither a worker nor an end for that long.
 The promise is one or the other within 15 s, and waiting longer is streams-9.

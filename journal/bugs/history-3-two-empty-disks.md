@@ -31,8 +31,10 @@ that the two lost disks committed, so an automatic recovery could change deliver
 ## Cost
 Release 0.3.0 needed no command in this case.
 
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_history_3_segment_recovers_from_its_only_copy`.
+## What remains
+[The guarantees](../../docs/guarantees.md#tokens-whose-two-copies-are-lost-cannot-be-known) state the wait as an unavoidable limit.
+`test_segment_waits_for_a_forced_close_although_its_only_copy_is_complete` in `tests/simulation/journal/test_lost_copies.py` checks it.
 
 An independent reviewer of the tests (a model) noted that the 410 of a stream without any copy is avoidable: a router could send
-`journal_lost` with the count 0 from the ledger's released receipt. That was not built, and has no expected failure of its own.
+`journal_lost` with the count 0 from the ledger's released receipt. That was not built, and only that part is still open. Expected to fail, in
+`tests/known_issues/test_journal_issues.py`: `test_history_3_stream_that_the_remaining_copy_lacks_ends_as_interrupted`.

@@ -1,6 +1,6 @@
 # known-13: a wallet whose non-streaming requests timed out occupied the fleet for free
 
-Status: open
+Status: documented limit
 
 Found as known-13 by the independent tester of known and suspected bugs (a model).
 
@@ -43,5 +43,6 @@ The first round is as it was reported. Until a request is closed, it cannot be t
 wallet can still hold its share of the fleet for as long as its reservations last. It can do that again once its count
 has decayed.
 
-Expected to fail, in `tests/known_issues/test_billing_issues.py`:
-`test_known_13_first_round_of_closed_requests_stays_within_the_unpaid_allowance`.
+[The guarantees](../../docs/guarantees.md#a-request-does-not-show-whether-it-will-be-paid) state this limit.
+`test_first_round_of_closed_requests_is_free_and_the_next_is_limited_until_the_count_halves` in
+`tests/simulation/admission/test_wallet_limits.py` checks it.

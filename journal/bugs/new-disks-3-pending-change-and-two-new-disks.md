@@ -1,6 +1,6 @@
 # new-disks-3: a segment waits if a member and a proposed member lose their disks
 
-Status: open
+Status: documented limit
 
 Found by seed 272 of `journal_faults.py` with `configurations`.
 
@@ -25,5 +25,5 @@ that the surviving copy has every committed entry.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_overload_issues.py`:
-`test_new_disks_3_segment_advances_if_a_member_and_a_proposed_member_lose_their_disks`.
+[The guarantees](../../docs/guarantees.md#tokens-whose-two-copies-are-lost-cannot-be-known) state this limit.
+`test_segment_waits_for_a_forced_close_if_a_member_and_a_proposed_member_lose_their_disks` in `tests/simulation/journal/test_lost_copies.py` checks it.

@@ -1,6 +1,6 @@
 # open-12: a key that was bound just before a partition gets 503 until it heals
 
-Status: open
+Status: documented limit
 
 Listed as open-12 by a review of the project's journal (a model).
 
@@ -27,5 +27,5 @@ A confirmation to the ledger before the first token would pass the test, but its
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_billing_issues.py`:
-`test_open_12_request_is_served_on_the_ledgers_side_of_a_partition_that_follows_its_reservation`.
+[The guarantees](../../docs/guarantees.md#an-idempotency-key-names-one-stream-also-during-a-partition) state this limit.
+`test_repeat_waits_for_the_end_of_a_partition_that_follows_its_reservation_and_pays_once` in `tests/simulation/billing/test_lost_responses.py` checks it.

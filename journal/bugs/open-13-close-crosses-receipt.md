@@ -1,6 +1,6 @@
 # open-13: a close that crossed the receipt kept its reservation for 5 minutes
 
-Status: open
+Status: documented limit
 
 Listed as open-13 by a review of the project's journal (a model).
 
@@ -44,5 +44,5 @@ request, for which closing the Python client waits up to 1 s. The test is
 `test_native_stream_without_a_receipt_is_cancelled_unless_it_has_the_callers_key`. With the application's own key they
 report nothing, because it may repeat the request. Neither does a JavaScript stream that is dropped after an error.
 
-Expected to fail, in `tests/known_issues/test_billing_issues.py`:
-`test_open_13_reservation_is_released_if_a_reset_crosses_the_receipt`.
+An earlier release would break the promise of resumption, so [the guarantees](../../docs/guarantees.md#a-caller-that-may-have-its-receipt-keeps-its-reservation) state this limit.
+`test_reset_that_crosses_the_receipt_keeps_the_reservation_for_the_resume_window_and_is_free` in `tests/simulation/billing/test_lost_responses.py` checks it.

@@ -66,5 +66,8 @@ The proof does not cover the window's length, which is greater in two cases:
 - A streaming background request on `/v1/responses` with a very long prompt is verified before the prompt's check, and
   gets its receipt after it.
 
-Expected to fail, in `tests/known_issues/test_billing_issues.py`:
-`test_open_7_caller_pays_nothing_if_its_network_fails_as_the_response_is_sent`.
+[The guarantees](../../docs/guarantees.md#a-commit-and-a-response-cannot-be-atomic) state the proven limit and the proxy's window. `tests/simulation/billing/test_lost_responses.py` checks that the lost
+answer is charged once, and that a repeat, a retry and a reported close each repair it.
+
+Only the second case is still open, because a verification after the prompt's check would avoid it. Expected to fail, in
+`tests/known_issues/test_billing_issues.py`: `test_open_7_background_caller_pays_nothing_if_its_network_fails_during_the_check_of_its_prompt`.

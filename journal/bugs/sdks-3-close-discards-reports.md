@@ -1,6 +1,6 @@
 # sdks-3: closing a Python client discards a report that is unanswered after 1 s
 
-Status: open
+Status: documented limit
 
 **Found by** an independent tester of the clients (a model).
 
@@ -12,6 +12,7 @@ Status: open
 **Fix.** None was built, and the manual now states the limit. A close that waited for the retry timeout would block a program's exit for a
 minute. Reports that continue afterwards need a connection pool that outlives the closed client.
 
-**Test.** `test_sdks_3_report_outlives_the_close_of_its_client`, expected to fail.
+**Test.** Without a report, a router sees a disconnect, and the resume window applies. [The guarantees](../../docs/guarantees.md#a-caller-that-may-have-its-receipt-keeps-its-reservation) say so.
+`test_client_closes_without_an_answer_to_its_report` in `tests/integration/test_unreported_closes.py` checks it on real processes.
 
 **Cost.** None. The credits are released after 5 minutes.

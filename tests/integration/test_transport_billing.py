@@ -3,12 +3,11 @@
 import asyncio
 import subprocess
 import sys
-from contextlib import asynccontextmanager, suppress
-from urllib.parse import urlsplit
 
 import pytest
 
 from nobleflow.protocol.ledger import ListReceipts
+from tests.support.integration.discarding_proxy import start_discarding_proxy
 from tests.support.integration.openai_clients import read_journal_text
 from tests.support.integration.probe import Probe, ProbeFactory
 from tests.support.javascript import SCRIPT_DIRECTORY
@@ -52,30 +51,6 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
     await other_probe.create_stream(1).wait_for_end()
     # Less than the timeout of the first attempt, after which a client without hedging would also succeed.
     await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, stream=True, timeout_seconds=5, max_retries=0))
-
-
-@asynccontextmanager
-async def start_discarding_proxy(cluster, *, discards_reports=False):
-    """Yield the URL of a proxy that discards the responses of new streams, and optionally all other requests."""
-    router_url = urlsplit(cluster.router_urls[0])
-
-    async def copy_bytes(reader, writer, is_discarded=False):
-        with suppress(ConnectionError):
-            while data := await reader.read(65536):
-                writer.write(b"" if is_discarded else data)
-        writer.close()
-
-    async def relay_connection(client_reader, client_writer):
-        router_reader, router_writer = await asyncio.open_connection(router_url.hostname, router_url.port)
-        router_writer.write(request_line := await client_reader.readline())
-        is_call = b"/chat/completions" in request_line or request_line.startswith(b"POST /v1/streams ")
-        await asyncio.gather(
-            copy_bytes(client_reader, router_writer, discards_reports and not is_call),
-            copy_bytes(router_reader, client_writer, is_call),
-        )
-
-    async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as proxy:
-        yield f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
 
 
 @pytest.mark.parametrize("is_hedged", [False, True])

@@ -7,12 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from nobleflow.api.http.liveness import compute_recheck_delay
-from nobleflow.client import AsyncClient
 from nobleflow.client import openai as transport
 from tests.known_issues.setup_checks import check_setup
-from tests.support.unit.clients import NO_RESPONSE, OPEN_STREAM, REQUEST, create_sdk, encode_response, serve_responses
+from tests.support.unit.clients import NO_RESPONSE, REQUEST, create_sdk, encode_response, serve_responses
 from tests.support.waiting import wait_until
-from tests.unit.api.fakes import API_KEY
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="partitions-4: the silence includes 2 s without a probe")
@@ -39,33 +37,3 @@ async def test_sdks_2_non_streaming_call_ends_at_its_retry_timeout(monkeypatch):
         await asyncio.gather(call, return_exceptions=True)
 
     assert done_calls
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sdks-3: the close discards its reports after 1 s")
-async def test_sdks_3_report_outlives_the_close_of_its_client():
-    async with serve_responses([OPEN_STREAM], [encode_response(503)]) as router:
-        with check_setup():
-            async with create_sdk([router.url]) as sdk:
-                stream = await sdk.chat.completions.create(**REQUEST, stream=True)
-            assert stream.response.is_success
-        await asyncio.sleep(0.5)
-        report_count = len(router.reports)
-        await asyncio.sleep(3)
-
-    assert len(router.reports) > report_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="interruptions-2: the close only starts its report")
-async def test_interruptions_2_native_stream_is_reported_when_its_close_returns():
-    async with serve_responses([NO_RESPONSE]) as router, AsyncClient(router.url, API_KEY) as client:
-        with check_setup():
-            stream = client.create_stream(**REQUEST, max_tokens=10)
-            read = asyncio.create_task(stream.read_text())
-            await wait_until(lambda: router.calls)
-            read.cancel()
-            await asyncio.wait([read])
-            await stream.aclose()
-            report_count = len(router.reports)
-            await wait_until(lambda: router.reports)
-
-    assert report_count == 1

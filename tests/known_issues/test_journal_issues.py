@@ -7,28 +7,15 @@ from tests.known_issues.setup_checks import check_setup
 from tests.simulation.journal.cluster import JournalCluster
 from tests.simulation.stale_members import (
     expire_stream_without_one_member,
+    force_close,
 )
-from tests.support.simulation.journal_scenarios import PROMPT, Scenario, fill_segment, has_log_payload
-from tests.support.simulation.memory_storage import MemoryDisk
+from tests.support.simulation.journal_scenarios import PROMPT, fill_segment, has_log_payload
 from tests.support.simulation.router_scenarios import (
     assert_resumption,
     start_stream,
     stop_concurrently,
     stop_gracefully,
 )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-3: two empty disks wait for `force-close`")
-def test_history_3_segment_recovers_from_its_only_copy():
-    with check_setup():
-        cluster = Scenario()
-        cluster.commit_entry(cluster.segment_id, b"second")
-        for follower in cluster.nodes[1:]:
-            follower.restart(MemoryDisk())
-        cluster.advance_time(60)
-        has_recovered = cluster.can_commit(cluster.nodes)
-
-    assert has_recovered
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-7: a slow overlap looks like a full shutdown")
@@ -107,3 +94,25 @@ def test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit():
             cluster.advance_time(10)
 
         stop_gracefully(cluster, cluster.routers[router_index])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="history-3: a stream without a copy gets 410")
+def test_history_3_stream_that_the_remaining_copy_lacks_ends_as_interrupted():
+    with check_setup():
+        cluster, first_client, (leader, follower, survivor) = start_stream(3)
+        cluster.add_worker(router=leader)
+        cluster.advance_time(1.5)
+        cluster.isolate_router(survivor)
+        client = cluster.open_stream(router=leader, answer_length=200)
+        cluster.run_until(lambda: client.receipt)
+        assert parse_receipt(client.receipt).segment_id == parse_receipt(first_client.receipt).segment_id
+        for caller, router in (first_client, leader), (client, follower):
+            caller.disconnect()
+            cluster.lose_router(router)
+        cluster.advance_time(10)
+        force_close(cluster, survivor, client)
+        cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+        client.connect(survivor)
+        cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("journal_lost", 0), client.error

@@ -1,10 +1,8 @@
-"""Open bugs in the recovery from congestions and lost disks. Each test asserts the promised behavior."""
+"""Open bugs in the recovery from congestions. Each test asserts the promised behavior."""
 
 import pytest
 
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.journal.cluster import JournalCluster
-from tests.support.simulation.memory_storage import MemoryDisk
 from tests.support.simulation.router_scenarios import assert_recovery, congest_routers
 from tests.support.unit.routers import PEER_IDS, Receiver
 
@@ -39,26 +37,3 @@ def test_overload_1_cluster_recovers_from_a_quarter_of_its_network_capacity():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-16: about four seeds in five collapse")
 def test_open_16_cluster_recovers_from_an_eighth_of_its_network_capacity():
     assert_recovery_for_each_seed(range(6), network_slowdown=8)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new-disks-3: two members count as having new disks")
-def test_new_disks_3_segment_advances_if_a_member_and_a_proposed_member_lose_their_disks():
-    with check_setup():
-        cluster = JournalCluster(4)
-        leader, retained, replaced, added = cluster.nodes
-        segment_id = leader.open_segment(retained, replaced)
-        cluster.commit_entry(segment_id, b"first")
-        cluster.run_until(lambda: retained.process_id in leader.journal.list_retainable_voters(segment_id))
-        cluster.isolate(leader)
-        leader.journal.propose_configuration(segment_id, retained.process_id, added.member)
-        cluster.advance_time(0.1)
-
-        leader.restart()
-        replaced.restart()
-        retained.restart(MemoryDisk())
-        added.restart(MemoryDisk())
-        cluster.heal()
-        cluster.run_until(lambda: leader.journal.get_configuration(segment_id).generation == 1)
-        cluster.advance_time(20)
-
-    assert [node.journal.get_phase(segment_id) for node in (leader, retained, added)] == ["active"] * 3

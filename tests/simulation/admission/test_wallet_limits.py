@@ -59,3 +59,24 @@ def test_requests_that_arrive_together_keep_to_their_wallets_share():
     cluster.run_until(lambda: all(client.responses[0].status for client in clients))
 
     assert sorted(client.responses[0].status for client in clients) == [200] * 9 + [503]
+
+
+def test_first_round_of_closed_requests_is_free_and_the_next_is_limited_until_the_count_halves(monkeypatch):
+    half_life_seconds = 60
+    monkeypatch.setattr("nobleflow.streams.admission.unpaid_work.HALF_LIFE_SECONDS", half_life_seconds)
+    cluster = create_cluster()
+    fields = {"router": cluster.routers[0], "api": "chat", "is_streaming": False, "max_tokens": 4000}
+    clients = [cluster.open_stream(answer_length=4000, **fields) for _ in range(6)]
+    metrics = cluster.routers[0].processes[0].core._table.context.metrics
+    cluster.run_until(lambda: metrics.delivered_token_count > 2 * UNPAID_TOKEN_ALLOWANCE, timeout_seconds=24)
+    assert len(cluster.workers[0].list_jobs()) == len(clients)
+    for client in clients:
+        client.disconnect()
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+    assert [record.charged for record in cluster.ledger.state.receipts.values()] == [0] * len(clients)
+
+    for wait_seconds, expected_statuses in (0, [200, 429]), (2 * half_life_seconds, [200, 200]):
+        cluster.advance_time(wait_seconds)
+        clients = [cluster.open_stream(answer_length=40, **fields) for _ in range(2)]
+        cluster.run_until(lambda clients=clients: all(client.is_finished for client in clients))
+        assert sorted(client.response.status for client in clients) == expected_statuses

@@ -355,6 +355,22 @@ def test_early_tokens_of_a_stopped_job_do_not_count_for_its_successor_on_the_sam
     assert len(finish_stream(cluster, client)) == 2
 
 
+def test_stream_that_loses_the_last_slot_to_a_handoff_is_interrupted_after_10_seconds_at_no_charge():
+    cluster = create_cluster(warm_standbys="never", slot_count=1)
+    client, worker = start_stream(cluster, prompt_length=20)
+    new_client = open_stream(cluster)
+    cluster.advance_time(0.5)
+    worker.drop()
+    dropped_at = cluster.events.now
+
+    finish_stream(cluster, client)
+
+    assert client.get_longest_stall() < 0.7
+    assert new_client.end == ("no_replacement", 0) and 10 <= new_client.ended_at - dropped_at <= 15
+    record = cluster.ledger.get_record(new_client.receipt)
+    assert (record.state, record.charged) == ("settled", 0)
+
+
 def test_handoff_prefers_the_slot_of_a_stream_without_a_token_to_a_far_slower_worker():
     cluster = create_cluster(warm_standbys="never", slot_count=1)
     client, worker = start_stream(cluster, prompt_length=2000)
