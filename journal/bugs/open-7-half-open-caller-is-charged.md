@@ -69,5 +69,8 @@ The proof does not cover the window's length, which is greater in two cases:
 [The guarantees](../../docs/guarantees.md#a-commit-and-a-response-cannot-be-atomic) state the proven limit and the proxy's window. `tests/simulation/billing/test_lost_responses.py` checks that the lost
 answer is charged once, and that a repeat, a retry and a reported close each repair it.
 
-Only the second case is still open, because a verification after the prompt's check would avoid it. Expected to fail, in
+A recorded load with plain SDKs behind HAProxy showed two more forms of that limit, which the guarantees also state. A lost answer stayed charged when the retries got
+the proxy's own 503, or when it was the last retry's. And streaming calls without a receipt or a retry paid 3 to 70 credits for the tokens that the proxy had acknowledged.
+
+Only the case of the long prompt is still open, because a verification after the prompt's check would avoid it. Expected to fail, in
 `tests/known_issues/test_billing_issues.py`: `test_open_7_background_caller_pays_nothing_if_its_network_fails_during_the_check_of_its_prompt`.
