@@ -32,7 +32,7 @@ class FaultInjector:
         self.cluster = cluster
         self.random = Random(seed)
         self.crash_workers = crash_workers
-        self.record = FaultRecord()
+        self.record = FaultRecord(ledger_node_count=len(cluster.ledgers))
 
     async def inject_faults(self, end_time: float) -> None:
         await asyncio.sleep(5)

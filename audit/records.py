@@ -161,6 +161,7 @@ class Fault(Struct):
 class FaultRecord(Struct):
     faults: list[Fault] = []
     failures: list[str] = []
+    ledger_node_count: int = 1
 
 
 def write_record(path: Path, record: Struct) -> None:

@@ -48,11 +48,11 @@ def list_token_ids(reading: Reading) -> list[int]:
 
 
 def merge_resumed_epochs(assignments: list[JsonObject]) -> list[JsonObject]:
-    """Omit each epoch in which a worker continued its own stream, because that worker was not replaced."""
+    """Omit each epoch in which a worker continued its own stream. After invalid output, it may not do so."""
     return assignments[:1] + [
         successor
         for previous, successor in itertools.pairwise(assignments)
-        if successor["worker_id"] != previous["worker_id"]
+        if successor["worker_id"] != previous["worker_id"] or successor["cause"] == "invalid"
     ]
 
 

@@ -34,6 +34,10 @@ FAULT_AFTERMATH_SECONDS = 5
 UNREACHABLE_KINDS = {"kill", "power_loss", "frozen_power_loss", "drain", "pause", "partition_all"}
 UNREACHABLE_KINDS |= {"kill_process", "pause_process", "retire", "replace_dead", "broken_disk"}
 RESTART_KINDS = UNREACHABLE_KINDS - {"pause", "partition_all", "pause_process", "broken_disk"}
+# A replicated ledger replaces a primary that has stopped as a whole within `LEDGER_FAILOVER_SECONDS`.
+LEDGER_STOP_KINDS = {"kill", "power_loss", "drain", "pause", "partition_all"}
+LEDGER_FAILOVER_SECONDS = 8
+LEDGER_CATCH_UP_SECONDS = 60
 # These can separate a leader that still has a quorum from a router that has no fault.
 LINK_KINDS = {"partition_link", "packet_loss"}
 # A reader that is gone is billed for these at most, under any fault.
@@ -59,22 +63,33 @@ def list_router_urls(worker: WorkerRecord, start_time: float, end_time: float) -
     return [url for (start, url), (end, _) in connections if start < end_time and start_time < end]
 
 
-def list_ledger_waits(faults: list[Fault]) -> list[Fault]:
+def list_ledger_outages(record: FaultRecord) -> list[tuple[float, float]]:
+    """Return the start and the end of each time in which the ledger need not answer."""
+    faults = [fault for fault in record.faults if fault.node_id.startswith("ledger") and fault.kind != "snapshot"]
+    outages = []
+    for fault in faults:
+        overlap_count = sum(
+            other.start_time <= fault.end_time and fault.start_time < other.end_time + LEDGER_CATCH_UP_SECONDS
+            for other in faults
+            if other is not fault
+        )
+        has_failover = record.ledger_node_count > 1 and fault.kind in LEDGER_STOP_KINDS and not overlap_count
+        end_time = min(fault.end_time, fault.start_time + LEDGER_FAILOVER_SECONDS) if has_failover else fault.end_time
+        outages.append((fault.start_time, end_time))
+    return outages
+
+
+def list_ledger_waits(record: FaultRecord) -> list[Fault]:
     """Return the times in which a router that restarted together with another cannot recover without the ledger."""
-    restarts = [fault for fault in faults if fault.node_id.startswith("router") and fault.kind in RESTART_KINDS]
-    outages = [fault for fault in faults if fault.node_id.startswith("ledger") and fault.kind != "snapshot"]
+    restarts = [fault for fault in record.faults if fault.node_id.startswith("router") and fault.kind in RESTART_KINDS]
     waits = []
-    for pair, outage in itertools.product(itertools.permutations(restarts, 2), outages):
-        first, second = pair
+    for pair, outage in itertools.product(itertools.permutations(restarts, 2), list_ledger_outages(record)):
+        (first, second), (start_time, end_time) = pair, outage
         recovered_time = min(first.end_time, second.end_time) + FAULT_AFTERMATH_SECONDS
         restarted_time = max(first.end_time, second.end_time)
         is_concurrent = first.host != second.host and max(first.start_time, second.start_time) < recovered_time
-        if (
-            is_concurrent
-            and outage.start_time < restarted_time + FAULT_AFTERMATH_SECONDS
-            and outage.end_time > restarted_time
-        ):
-            waits.append(Fault("ledger_wait", first.node_id, first.host, "intact", first.end_time, outage.end_time))
+        if is_concurrent and start_time < restarted_time + FAULT_AFTERMATH_SECONDS and end_time > restarted_time:
+            waits.append(Fault("ledger_wait", first.node_id, first.host, "intact", first.end_time, end_time))
     return waits
 
 
@@ -86,7 +101,7 @@ class TimingChecker:
         self.router_faults = [
             fault for fault in all_faults if fault.node_id.startswith("router") and fault.kind != "snapshot"
         ]
-        self.router_faults += list_ledger_waits(all_faults)
+        self.router_faults += list_ledger_waits(faults or FaultRecord())
         self.verdict = verdict
         self.workers = {worker.worker_id: worker for host in hosts for worker in host.workers}
         self.assignments: dict[tuple[str, int], Assignment] = {

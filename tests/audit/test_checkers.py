@@ -144,3 +144,30 @@ def test_only_routers_that_restart_together_wait_for_the_ledger(kind, second_sta
 
     assert bool(checker.list_outages(["http://third:8400"], 35, 44)) == is_outage
     assert not checker.list_faults(45, 60)
+
+
+@pytest.mark.parametrize(
+    ("ledger_kinds", "is_outage"),
+    [(["kill"], False), (["pause"], False), (["packet_loss"], True), (["kill", "pause"], True)],
+    ids=str,
+)
+def test_restarted_routers_wait_for_a_replicated_ledger_only_until_its_failover(ledger_kinds, is_outage):
+    faults = [Fault("kill", f"router-{index}", f"host-{index}", "intact", 10, 12) for index in range(2)]
+    faults += [Fault(kind, f"ledger-{index}", "ledger", "intact", 10, 40) for index, kind in enumerate(ledger_kinds)]
+    checker = TimingChecker([], FaultRecord(faults, ledger_node_count=3), Verdict())
+
+    assert checker.list_outages(["http://third:8400"], 18, 20)
+    assert bool(checker.list_outages(["http://third:8400"], 25, 44)) == is_outage
+
+
+@pytest.mark.parametrize(("cause", "is_violation"), [("preempted", False), ("lost", False), ("invalid", True)])
+def test_worker_may_continue_its_own_stream_unless_its_output_was_invalid(cause, is_violation):
+    request, final = build_replaced_stream(cause)
+    assignments = [assignment | {"worker_id": "host-w0"} for assignment in final.details["assignments"]]
+    verdict = Verdict()
+
+    SafetyChecker([HostRecord(30, workers=[build_worker("host-w0")])], None, verdict).check_authors(
+        request, [], assignments
+    )
+
+    assert ("epochs" in verdict.violations) == is_violation

@@ -4,10 +4,13 @@ from functools import partial
 
 import pytest
 
+from nobleflow.journal.deletion.item_erasure import ItemEraser
 from nobleflow.journal.deletion.sync import SYNC_INTERVAL_SECONDS
 from nobleflow.protocol.identifiers import parse_receipt
 from tests.simulation.cluster.clients import Client
+from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
+from tests.simulation.stale_members import get_phase
 from tests.simulation.stored_streams import has_stored_copy, query_stream, store_two_streams
 from tests.support.simulation.memory_storage import MemoryDisk
 from tests.support.simulation.router_scenarios import stop_gracefully
@@ -480,3 +483,29 @@ def test_copy_that_an_empty_disk_takes_from_a_stale_holder_serves_only_the_kept_
     absent.kill()
 
     assert [query_stream(cluster, emptied, client) for client in (deleted, kept)] == ["not_found", None]
+
+
+@pytest.mark.parametrize("is_ledger_available", [True, False])
+def test_replacement_member_that_gets_no_erasure_report_never_serves_a_deleted_stream(is_ledger_available, monkeypatch):
+    """The snapshot from which it catches up carries the deletion."""
+    cluster = SimulatedCluster(router_count=4).start(worker_count=2)
+    deleted, kept, running = (
+        cluster.open_stream(router=cluster.routers[0], answer_length=length, max_tokens=length)
+        for length in (5, 5, 3000)
+    )
+    cluster.run_until(lambda: deleted.is_finished and kept.is_finished and running.token_ids)
+    leader, retained, lost = list_holder_routers(cluster, deleted)
+    [added] = set(cluster.routers) - {leader, retained, lost}
+    assert query_stream(cluster, leader, deleted, deletes=True) == "not_found"
+    monkeypatch.setattr(ItemEraser, "receive_erasures", lambda *_: None)
+    monkeypatch.setattr(LedgerLink, "list_deletions", lambda *_: None)
+    cluster.lose_router(lost)
+    cluster.run_until(lambda: get_phase(added, deleted) == "active", 60, step_seconds=0.001)
+    assert added.processes[0].core.journal.get_item_state(*parse_receipt(deleted.receipt)) == "deleted"
+    cluster.advance_time(1)
+    for router in (leader, retained):
+        router.kill()
+    cluster.ledger.outage_started_at = None if is_ledger_available else cluster.events.now
+
+    expected_codes = ["not_found", None if is_ledger_available else "unavailable"]
+    assert [query_stream(cluster, added, client) for client in (deleted, kept)] == expected_codes

@@ -421,6 +421,7 @@ ILLEGAL_CHANGES = [
     ("wrong_assignment", lambda h: h.assignments.pop()),
     ("wrong_payment", lambda h: update(h.receipt, paid_worker_id="old")),
     ("wrong_payment", lambda h: h.settle(10, "new", 10)),
+    ("wrong_payment", lambda h: h.reassign_same_worker("invalid")),
     ("wrong_payment", lambda h: (h.reassign_same_worker("lost"), h.settle(10, "new", 6))),
     ("wrong_payment", lambda h: (h.interrupt(15), h.settle(10, "new", 6))),
     ("wrong_claim_result", lambda h: update(h.old_claim, status="paid", amount=4)),

@@ -57,9 +57,11 @@ def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView
     has_epoch_list = stream.read is not None and stream.read.stream_view is not None
     if not has_epoch_list and end.reason != "stop" and view and view.paid_worker_id != last_epoch.worker_id:
         return Settlement(end.token_count, None, 0)
-    # A worker is replaced only when another continues.
+    # A worker is replaced only when another continues, but one whose output was invalid may not continue.
     first_own_epoch = last_epoch
-    while replaced_epochs and replaced_epochs[-1].worker_id == last_epoch.worker_id:
+    while (
+        replaced_epochs and replaced_epochs[-1].worker_id == last_epoch.worker_id and first_own_epoch.cause != "invalid"
+    ):
         first_own_epoch = replaced_epochs.pop()
     if any(epoch.worker_id == last_epoch.worker_id for epoch in replaced_epochs):
         return Settlement(end.token_count, None, 0)
