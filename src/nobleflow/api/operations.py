@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from nobleflow.protocol.ledger import WorkerAccount
+from nobleflow.protocol.versions import FIRST_VERSION, VersionRange
 
 MIN_ROUTER_COUNT = 3
 RECOVERY_CHECK = "recovery"
@@ -27,6 +28,14 @@ class RouterStatus(Struct):
     failed_checks: list[str]
     min_other_copy_count: int = MIN_ROUTER_COUNT - 1
     """The fewest complete copies that any segment has on the other routers, up to 2."""
+    versions: VersionRange | None = None
+    """The cluster versions that its release supports. For a router that is down, those of its last start."""
+
+
+class LedgerNodeVersions(Struct):
+    address: str
+    versions: VersionRange | None
+    """None if it does not answer."""
 
 
 class ClusterTotals(Struct):
@@ -70,6 +79,9 @@ class ClusterStatus(Struct):
     stall_seconds: Percentiles
     unavailable_segments: list[str] = []
     """The ids of up to 100. One of which no running router has a copy is named by its serial number."""
+    cluster_version: int = FIRST_VERSION
+    ledger_nodes: list[LedgerNodeVersions] = []
+    """Only for the query `ledger_nodes=true`, because a node that is down delays the answer."""
 
     def is_healthy(self) -> bool:
         """Return whether all routers serve, workers remain, the ledger answers and every stream has three copies."""
@@ -91,6 +103,13 @@ class ClusterStatus(Struct):
 class DrainResult(Struct):
     router_id: str
     state: RouterState
+
+
+class FinalizeResult(Struct):
+    previous_version: int
+    cluster_version: int
+    unconfirmed_nodes: list[str]
+    """They failed during the command, and adopt the version with their next link."""
 
 
 class RevocationReport(Struct):

@@ -43,8 +43,10 @@ from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_secrets, watch_secrets
 from nobleflow.network.tasks import run_background_tasks
 from nobleflow.network.tls import create_operator_context, create_server_context, require_tls_outside_loopback
+from nobleflow.network.version_file import load_cluster_version
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import Audit, GetReceipts, ReleaseReceipt
+from nobleflow.protocol.versions import ClusterVersion
 
 app = typer.Typer()
 ledger_app = typer.Typer(no_args_is_help=True, help="Run and audit the ledger.")
@@ -77,6 +79,7 @@ def run_service(
     allow_plaintext: AllowPlaintextOption = False,
     activity_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
     accepted_files_descriptor: Annotated[int | None, typer.Option(hidden=True)] = None,
+    node_data_dir: Annotated[Path | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
     storage: LedgerStorage
@@ -90,7 +93,9 @@ def run_service(
     retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
     tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, tls_ca_file, accepted_files_descriptor)
     require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)
-    options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context)
+    # A standby cannot store the version in its database, and must not be promoted with a release that is too old.
+    cluster_version = load_cluster_version(node_data_dir) if node_data_dir else ClusterVersion()
+    options = LinkOptions(LEDGER_SERVICE, read_secrets(secrets_file), tls_context, cluster_version=cluster_version)
     address = format_address(host, port)
     reloaders.append(partial(watch_secrets, secrets_file, options.secrets))
 

@@ -34,6 +34,7 @@ from nobleflow.network.errors import ConfigError
 from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_ledger_secrets, read_secrets
 from nobleflow.network.tls import create_server_context, require_tls_outside_loopback
+from nobleflow.network.version_file import load_cluster_version
 
 app = typer.Typer()
 app.add_typer(ledger_app, name="ledger")
@@ -63,6 +64,7 @@ def run_ledger_node(
     has_tls = create_server_context(tls_cert_file, tls_key_file) is not None
     require_tls_outside_loopback(member.host, has_tls=has_tls, allow_plaintext=allow_plaintext)
     read_secrets(secrets_file)  # The service would otherwise fail and be restarted without end.
+    load_cluster_version(data_dir)
     paths = {"export-dir": export_dir, "tls-cert-file": tls_cert_file, "tls-key-file": tls_key_file}
     config = NodeConfig(
         member=member,
@@ -72,6 +74,7 @@ def run_ledger_node(
         postgres_parameters=_parse_parameters(postgres_parameter or []),
         service_arguments=[
             f"--retention-days={retention_days}",
+            f"--node-data-dir={data_dir.resolve()}",
             *(f"--{name}={path}" for name, path in paths.items() if path),
             *(["--allow-plaintext"] if allow_plaintext else []),
         ],

@@ -16,7 +16,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "worker": ("worker", ("worker", "fingerprint")),
     "pause": ("worker", ("pause", "resume")),
     "router": ("router", ("router", "compile", "config")),
-    "operations": ("cli", ("status", "drain", "segment")),
+    "operations": ("cli", ("status", "drain", "segment", "upgrade")),
     "secrets": ("cli", ("secrets",)),
     "ledger_node": ("router", ("ledger",)),  # Adds its commands to the group of cli/ledger.py.
     "accounts": ("router", ("wallet", "key", "transfer")),

@@ -1,4 +1,4 @@
-"""`nobleflow status`, `drain` and `segment`."""
+"""`nobleflow status`, `drain`, `segment` and `upgrade`."""
 
 import time
 from collections.abc import Callable
@@ -12,6 +12,7 @@ from nobleflow.api.operations import (
     MIN_ROUTER_COUNT,
     ClusterStatus,
     DrainResult,
+    FinalizeResult,
     ForceCloseResult,
     SegmentMember,
     SegmentReport,
@@ -31,10 +32,13 @@ from nobleflow.network.errors import ConfigError
 
 QUORUM_TIMEOUT_SECONDS = 10.0
 FORCE_CLOSE_TIMEOUT_SECONDS = 30.0
+FINALIZE_TIMEOUT_SECONDS = 15.0
 
 app = typer.Typer()
 segment_app = typer.Typer(no_args_is_help=True, help="Inspect a journal segment, or close one that lost its quorum.")
 app.add_typer(segment_app, name="segment")
+upgrade_app = typer.Typer(no_args_is_help=True, help="Complete a rolling upgrade.")
+app.add_typer(upgrade_app, name="upgrade")
 
 SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, or its id from `status` or the log.")]
 
@@ -46,7 +50,7 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
 
     Exit with 4 unless all routers serve, workers remain, the ledger answers and every stream has three copies.
     """
-    status = _get_status(AdminClient(admin))
+    status = AdminClient(admin).send_request("GET", "/admin/status?ledger_nodes=true", ClusterStatus)
     if as_json:
         print_json(status)
     else:
@@ -69,8 +73,12 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
             ],
         )
         print()
+        nodes = [(router.router_id, router.versions) for router in status.routers]
+        nodes += [(f"ledger {node.address}", node.versions) for node in status.ledger_nodes]
+        print_table(["node", "supported versions"], [[name, versions and str(versions)] for name, versions in nodes])
+        print()
         stalls = {"stall_p50_seconds": status.stall_seconds.p50, "stall_p99_seconds": status.stall_seconds.p99}
-        print_record(asdict(status.totals) | stalls, as_json=False)
+        print_record({"cluster_version": status.cluster_version} | asdict(status.totals) | stalls, as_json=False)
         if status.unavailable_segments:
             print()
             print_table(["unavailable segment"], [[segment] for segment in status.unavailable_segments])
@@ -134,6 +142,22 @@ def drain_router(
     if _count_running_routers(_get_status(client)) < MIN_ROUTER_COUNT:
         typer.echo(f"Fewer than {MIN_ROUTER_COUNT} routers serve, so streams lack a copy until one starts.", err=True)
     print_record(result, as_json=as_json)
+
+
+@upgrade_app.command("finalize")
+@expand_option_groups
+def finalize_upgrade(admin: AdminAccess, force: ForceOption = False, as_json: JsonOption = False) -> None:
+    """Raise the cluster version to the newest that the installed release supports. No node can turn back afterwards.
+
+    Every router that is not retired and every ledger node must run that release. Otherwise nothing changes.
+    """
+    client = AdminClient(admin)
+    if not force:
+        typer.confirm("Earlier releases will refuse to start. Raise the cluster version?", abort=True, err=True)
+    result = client.send_request("POST", "/admin/upgrade/finalize", FinalizeResult, FINALIZE_TIMEOUT_SECONDS)
+    print_record(result, as_json=as_json)
+    if result.unconfirmed_nodes:
+        raise typer.Exit(ExitCode.UNHEALTHY)
 
 
 @segment_app.command("show")

@@ -8,6 +8,7 @@ from msgspec import Struct
 from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.pool_load import PoolLoad as PoolLoad
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS, VersionRange
 
 
 class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
@@ -35,6 +36,7 @@ class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):
     worker_url: str
     is_retiring: bool = False
     """It is beyond its router's `processes`, and only keeps its segments."""
+    versions: VersionRange = SUPPORTED_VERSIONS
 
 
 class Peer(Protocol):

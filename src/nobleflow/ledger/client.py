@@ -46,6 +46,7 @@ from nobleflow.protocol.ledger import (
     SegmentRecord,
     Settle,
     SettleResult,
+    TransactionOperation,
     WalletInfo,
     WalletList,
     WithdrawReservation,
@@ -53,7 +54,7 @@ from nobleflow.protocol.ledger import (
 )
 
 LEDGER_SERVICE = "ledger/2"
-"""The `LinkOptions.service` of the ledger's links."""
+"""The `LinkOptions.service` of the ledger's links. Changing it rules out a rolling upgrade."""
 FLUSH_INTERVAL_SECONDS = 0.02
 """The least time between two batches. An idle client sends at once."""
 CHECK_INTERVAL_SECONDS = 0.1
@@ -64,6 +65,7 @@ LINK_TIMEOUT_SECONDS = 6.0
 """Longer than the service's transaction timeout. A proxy can keep a link open that leads nowhere."""
 BULK_TIMEOUT_SECONDS = 60.0
 REFUSAL_RETRY_SECONDS = 10.0
+UNDECODABLE_RETRY_SECONDS = 1.0
 SCAN_RETRY_SECONDS = 0.25
 MAX_WRITER_COUNT = 16
 """Of `LedgerClient.commit_counts`. A service has up to five writers."""
@@ -72,6 +74,7 @@ logger = logging.getLogger(__name__)
 
 _encode_message = msgspec.msgpack.Encoder().encode
 _decode_response = msgspec.msgpack.Decoder(LedgerResponse).decode
+_decode_operation = msgspec.msgpack.Decoder(TransactionOperation | ScanOperation).decode
 _PROBE_REQUEST_ID = 0
 
 
@@ -80,6 +83,7 @@ class LedgerError(Exception):
 
     def __init__(self, error: OperationError) -> None:
         super().__init__(error.message)
+        assert error.code != "undecodable", error
         self.code = error.code
         self.message = error.message
 
@@ -119,6 +123,7 @@ class LedgerClient:
         self.rollback_count = 0
         self._revocation_sequence = 0
         self._is_listing_revocations = False
+        self._undecodable_reason = ""
         self._time_offset_seconds: float | None = None
         """The ledger's `receipt_time` minus the local monotonic time."""
 
@@ -149,7 +154,7 @@ class LedgerClient:
         self._submit_until_successful(operation, callback)
 
     def settle(self, operation: Settle, callback: Callable[[SettleResult], None]) -> None:
-        self._submit_settlement(operation, _replace_error(callback, SettleResult("conflict")))
+        self._submit_until_successful(operation, callback)
 
     def record_retry(self, operation: RecordRetry, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
@@ -205,6 +210,8 @@ class LedgerClient:
                     result = await self._execute_attempt(replace(operation, attempt=result.next_attempt))
         except TimeoutError:
             statuses = "; ".join(f"{endpoint.address}: {endpoint.status}" for endpoint in self._endpoints)
+            if self._undecodable_reason:
+                statuses += f"; last refusal: {self._undecodable_reason}"
             raise LedgerUnavailableError(f"the ledger did not answer within {timeout_seconds} s ({statuses})") from None
         if isinstance(result, OperationError):
             raise LedgerError(result)
@@ -265,7 +272,7 @@ class LedgerClient:
     def handle_refusal(self, endpoint: "_Endpoint", request_id: int) -> None:
         """A scan can fail while the service commits, so only that scan is repeated. Heartbeats find an outage."""
         if scan := self._queue.take_failed_scan(request_id):
-            self._loop.call_later(SCAN_RETRY_SECONDS, self._repeat_scan, scan)
+            self._loop.call_later(SCAN_RETRY_SECONDS, self._repeat_call, scan)
         else:
             self.handle_failure(endpoint)
 
@@ -296,7 +303,10 @@ class LedgerClient:
         if self._queue.has_unsent_calls():
             self._schedule_flush()
         for call, result in zip(calls, results, strict=True):
-            call.callback(result)
+            if type(result) is OperationError and result.code == "undecodable":
+                self._handle_undecodable_call(call, result)
+            else:
+                call.callback(result)
 
     async def _execute_attempt(self, operation: Operation[ResultT]) -> ResultT | OperationError:
         future: asyncio.Future[ResultT | OperationError] = self._loop.create_future()
@@ -330,8 +340,19 @@ class LedgerClient:
 
         self._submit(self._queue.settlements, operation, receive_result)
 
-    def _repeat_scan(self, scan: Call) -> None:
-        scan.requeue()
+    def _handle_undecodable_call(self, call: Call, error: OperationError) -> None:
+        """Repeat an operation that this release can decode, because another service may understand it."""
+        try:
+            operation = _decode_operation(call.payload)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            call.callback(OperationError("invalid", error.message))
+            return
+        self._undecodable_reason = f"the service cannot decode {type(operation).__name__}: {error.message}"
+        logger.error("ledger does not understand an operation", extra={"reason": self._undecodable_reason})
+        self._loop.call_later(UNDECODABLE_RETRY_SECONDS, self._repeat_call, call)
+
+    def _repeat_call(self, call: Call) -> None:
+        call.requeue()
         self._schedule_flush()
 
     def _schedule_flush(self) -> None:

@@ -1,7 +1,11 @@
 """A TCP link between two nodes that carries length-prefixed frames, after both proved a cluster secret.
 
-The handshake is three frames: the server's nonce; the client's nonce with one proof for each of its secrets; the
-server's proof. The link opens if the two lists of secrets intersect. Only TLS protects the frames that follow.
+The handshake is three frames: the server's nonce; the client's nonce and versions, with one proof for each of its
+secrets; the server's versions and proof. The link opens if the two lists of secrets intersect, and both sides support
+the cluster version. Only TLS protects the frames that follow. No release may change the handshake.
+
+Each side adopts the other's cluster version if it is higher. A later rise is announced before the next frame, so a
+process never receives data of a version that it has not adopted.
 """
 
 import asyncio
@@ -12,7 +16,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol, cast
 
 import aiofastnet
@@ -21,6 +25,7 @@ from nobleflow.network.addresses import parse_address
 from nobleflow.network.dialing import connect_socket
 from nobleflow.network.listener import LINK_RESERVED_DESCRIPTORS, create_listener
 from nobleflow.protocol.credentials import Secrets
+from nobleflow.protocol.versions import ClusterVersion, VersionRange
 
 CONNECT_TIMEOUT_SECONDS = 1.0
 """Ends an attempt before the kernel's SYN backoff grows, so that a healed partition is noticed at once."""
@@ -34,6 +39,11 @@ _TLS_BUFFER_BYTES = 2 * ((16 << 10) + 64)
 _NONCE_BYTES = 32
 _PROOF_BYTES = 32
 _HEADER = struct.Struct(">I")
+_VERSIONS = struct.Struct(">HHH")
+"""The sender's oldest and newest supported version, and its cluster version."""
+_NOTICE_HEADER = 0xFFFF_FF00
+"""In place of a frame's length, it precedes the sender's versions and a proof."""
+_NOTICE_BYTES = _VERSIONS.size + _PROOF_BYTES
 _READ_BUFFER = memoryview(bytearray(256 << 10))
 """Shared by all links. The transport would allocate as much for each read and shrink it, which fragments the heap."""
 
@@ -43,12 +53,20 @@ logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class LinkOptions:
     service: str
-    """The name and version of the protocol, such as `ledger/1`. Both sides must use the same."""
+    """The name of the protocol. Both sides must use the same."""
     secrets: Secrets
     tls_context: ssl.SSLContext | None = None
     """A server context for `serve_links`, a client context for `connect_link`."""
     max_frame_bytes: int = 64 << 20
     max_write_buffer_bytes: int = 64 << 20
+    cluster_version: ClusterVersion = field(default_factory=ClusterVersion)
+    """Shared by all links of a process."""
+
+
+class VersionMismatchError(ConnectionError):
+    def __init__(self, message: str, peer_versions: VersionRange) -> None:
+        super().__init__(message)
+        self.peer_versions = peer_versions
 
 
 class LinkHandler(Protocol):
@@ -75,6 +93,8 @@ class Link(asyncio.BufferedProtocol):
         self._missing_byte_count = 0
         self._was_opened = self._is_closing = False
         self._handshake_finished = asyncio.Event()
+        self._sent_versions = b""
+        self._version_mismatch = ""
 
     def send_frame(self, payload: bytes | bytearray) -> None:
         """Send `payload`, unless the link is closed. A receiver that leaves the write buffer full loses the link."""
@@ -139,8 +159,14 @@ class Link(asyncio.BufferedProtocol):
             if end <= size:
                 (frame_bytes,) = _HEADER.unpack_from(data, start)
                 if frame_bytes > self._max_frame_bytes:
-                    self.abort(f"{frame_bytes=} exceeds max_frame_bytes={self._max_frame_bytes}")
-                    return
+                    if frame_bytes != _NOTICE_HEADER or not self._was_opened:
+                        self.abort(f"{frame_bytes=} exceeds max_frame_bytes={self._max_frame_bytes}")
+                        return
+                    frame_bytes = _NOTICE_BYTES
+                    if end + frame_bytes <= size:
+                        start = end + frame_bytes
+                        self._receive_notice(data[end:start])
+                        continue
                 end += frame_bytes
             if end > size:
                 self._partial_chunks.append(data[start:])
@@ -156,6 +182,7 @@ class Link(asyncio.BufferedProtocol):
         self._is_closing = True
         self._handshake_timer.cancel()
         self._handshake_finished.set()
+        self._options.cluster_version.listeners.pop(self._send_notice, None)
         # A handler refers to its link. That cycle would keep the transport's TLS buffers until a full collection.
         handler, self._handler = self._handler, None
         del self._create_handler, self._receive_frame
@@ -167,6 +194,8 @@ class Link(asyncio.BufferedProtocol):
 
     async def wait_until_open(self) -> None:
         await self._handshake_finished.wait()
+        if self._version_mismatch:
+            raise VersionMismatchError(self._version_mismatch, self.peer_versions)
         if not self._was_opened:
             raise ConnectionResetError(
                 f"the {self._options.service} handshake failed; check that the releases, secrets and TLS settings match"
@@ -181,34 +210,80 @@ class Link(asyncio.BufferedProtocol):
         client_nonce = self._nonces
         self._nonces = server_nonce + client_nonce
         self._receive_frame = self._check_server
-        proofs = [self._compute_proof(secret, "client") for secret in self._options.secrets.cluster_secrets]
-        self.send_frame(client_nonce + b"".join(proofs))
+        versions = self._sent_versions = self._encode_versions()
+        proofs = [self._compute_proof(secret, "client", versions) for secret in self._options.secrets.cluster_secrets]
+        self.send_frame(client_nonce + versions + b"".join(proofs))
 
     def _check_client(self, frame: bytes) -> None:
         self._nonces += frame[:_NONCE_BYTES]
-        for start in range(_NONCE_BYTES, len(frame), _PROOF_BYTES):
-            if secret := self._find_secret(frame[start : start + _PROOF_BYTES], "client"):
-                self.send_frame(self._compute_proof(secret, "server"))
-                self._open()
+        versions = frame[_NONCE_BYTES : _NONCE_BYTES + _VERSIONS.size]
+        for start in range(_NONCE_BYTES + _VERSIONS.size, len(frame), _PROOF_BYTES):
+            if secret := self._find_secret(frame[start : start + _PROOF_BYTES], "client", versions):
+                self._sent_versions = self._encode_versions()
+                answer = self._sent_versions + self._compute_proof(secret, "server", self._sent_versions)
+                is_compatible = self._accept_versions(versions)  # First, so that the answer confirms the adoption.
+                self.send_frame(answer)
+                if is_compatible:
+                    self._open(secret)
+                else:
+                    self.close()
                 return
-        self.abort(f"the client proved no cluster secret, or its release does not speak {self._options.service}")
+        self.abort("the client proved no cluster secret, or its release is older than 0.5.0")
 
-    def _check_server(self, proof: bytes) -> None:
-        if self._find_secret(proof, "server"):
-            self._open()
-        else:
+    def _check_server(self, frame: bytes) -> None:
+        versions = frame[: _VERSIONS.size]
+        if not (secret := self._find_secret(frame[_VERSIONS.size :], "server", versions)):
             self.abort("the server proved no cluster secret")
+        elif self._accept_versions(versions):
+            self._open(secret)
+        else:
+            self.close()
 
-    def _find_secret(self, proof: bytes, role: str) -> str | None:
+    def _encode_versions(self) -> bytes:
+        return _VERSIONS.pack(*self._options.cluster_version.supported, self._options.cluster_version.value)
+
+    def _accept_versions(self, versions: bytes) -> bool:
+        """Adopt a higher cluster version, even an unsupported one, and return whether both sides support it."""
+        oldest, newest, peer_value = _VERSIONS.unpack(versions)
+        own, self.peer_versions = self._options.cluster_version, VersionRange(oldest, newest)
+        own.raise_to(peer_value)
+        if own.supported.includes_version(own.value) and self.peer_versions.includes_version(own.value):
+            return True
+        self._version_mismatch = (
+            f"this process supports versions {own.supported} and its peer {self.peer_versions}, "
+            f"but both must support cluster_version={own.value}"
+        )
+        logger.warning("link refused", extra={"address": self._address, "reason": self._version_mismatch})
+        return False
+
+    def _send_notice(self) -> None:
+        if (versions := self._encode_versions()) != self._sent_versions and not self._is_closing:
+            self._sent_versions = versions
+            proof = self._compute_proof(self._secret, "notice", versions)
+            self._transport.write(_HEADER.pack(_NOTICE_HEADER) + versions + proof)
+
+    def _receive_notice(self, notice: bytes) -> None:
+        """A version never falls, so the proof keeps damaged bytes from raising it."""
+        versions, proof = notice[: _VERSIONS.size], notice[_VERSIONS.size :]
+        if not hmac.compare_digest(proof, self._compute_proof(self._secret, "notice", versions)):
+            self.abort("a notice of the cluster version has an invalid proof")
+        elif not self._accept_versions(versions):
+            self.close()
+
+    def _find_secret(self, proof: bytes, role: str, versions: bytes) -> str | None:
         for secret in self._options.secrets.cluster_secrets:
-            if hmac.compare_digest(proof, self._compute_proof(secret, role)):
+            if hmac.compare_digest(proof, self._compute_proof(secret, role, versions)):
                 return secret
         return None
 
-    def _compute_proof(self, secret: str, role: str) -> bytes:
-        return hmac.digest(secret.encode(), f"{self._options.service} {role} ".encode() + self._nonces, "sha256")
+    def _compute_proof(self, secret: str, role: str, versions: bytes) -> bytes:
+        message = f"{self._options.service} {role} ".encode() + self._nonces + versions
+        return hmac.digest(secret.encode(), message, "sha256")
 
-    def _open(self) -> None:
+    def _open(self, secret: str) -> None:
+        self._secret = secret
+        self._options.cluster_version.listeners[self._send_notice] = None
+        self._send_notice()  # The version may have risen during the handshake.
         self._handshake_timer.cancel()
         self._max_frame_bytes = self._options.max_frame_bytes
         self._handler = self._create_handler(self)

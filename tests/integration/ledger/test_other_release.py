@@ -10,6 +10,7 @@ from nobleflow.protocol.ledger import (
     LedgerRequest,
     OperationError,
     RecordGeneration,
+    ReserveResult,
     SegmentRecord,
     Settle,
     SettleResult,
@@ -49,6 +50,29 @@ async def test_refusal_is_no_answer_for_a_restarted_member(allocate_port, caplog
     async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
         getattr(client, method_name)(operation, results.append)
         await wait_until(lambda: "ledger refused an operation" in caplog.messages)
+        service.result = result
+
+        assert await wait_until(lambda: results) == [result]
+    server.close()
+
+
+@pytest.mark.parametrize(
+    ("method_name", "operation", "code", "result"),
+    [
+        ("settle", Settle(build_reserve().receipt, 3, None, 0), "invalid", SettleResult("settled")),
+        ("settle", Settle(build_reserve().receipt, 3, None, 0), "undecodable", SettleResult("settled")),
+        ("reserve", build_reserve(), "undecodable", ReserveResult("reserved", 10)),
+    ],
+)
+async def test_operation_that_the_service_does_not_understand_is_reported_and_repeated(
+    allocate_port, caplog, monkeypatch, method_name, operation, code, result
+):
+    monkeypatch.setattr("nobleflow.ledger.client.REFUSAL_RETRY_SECONDS", 0.05)
+    service, port, results = ScriptedService(OperationError(code, "invalid operation")), allocate_port(), []
+    server = await serve_links("127.0.0.1", port, LINK_OPTIONS, service.accept_link)
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        getattr(client, method_name)(operation, results.append)
+        await wait_until(lambda: any(record.levelname == "ERROR" for record in caplog.records))
         service.result = result
 
         assert await wait_until(lambda: results) == [result]

@@ -16,7 +16,6 @@ from nobleflow.ledger.service.retention import RetentionPolicy, delete_expired_p
 from nobleflow.ledger.state import LedgerState
 from nobleflow.ledger.storage import interface as storage
 from nobleflow.ledger.storage import sqlite
-from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
     MAX_CONFIGURATION_BYTES,
@@ -87,26 +86,6 @@ async def test_two_services_on_one_database_never_overdraw_or_charge_twice(ledge
     report = await ledger.execute(Audit())
     assert (report.balances, report.worker_earnings, report.settled_receipt_count) == (0, 100, 100)
     assert report.violations == []
-
-
-async def test_migrations_upgrade_once_and_an_older_release_refuses_the_result(ledger, database, monkeypatch):
-    def read_later_migrations(dialect, current_version):
-        script = "CREATE TABLE added (value integer PRIMARY KEY); INSERT INTO added VALUES (1)"
-        return [(999, script)] * (current_version < 999)
-
-    adapter = database.create_storage()
-    with monkeypatch.context() as patch:
-        for module in ("postgres_migrations", "sqlite_copies", "sqlite_mirror"):
-            patch.setattr(f"nobleflow.ledger.{module}.read_migrations", read_later_migrations)
-        await adapter.open()
-        await adapter.open()
-    assert list(map(tuple, *await adapter.read_snapshot(storage.Query("SELECT * FROM added")))) == [(1,)], (
-        "in both copies"
-    )
-    assert await database.run_sql("SELECT value, balance FROM added, wallets") == [(1, 100)]
-    with pytest.raises(ConfigError, match="schema version 999"):
-        await adapter.open()
-    adapter.close()
 
 
 def test_both_dialects_have_the_same_schema_versions():

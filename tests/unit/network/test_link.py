@@ -10,9 +10,10 @@ from unittest.mock import Mock
 import pytest
 
 from nobleflow.network import link as link_module
-from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
+from nobleflow.network.link import Link, LinkOptions, VersionMismatchError, connect_link, serve_links
 from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import Secrets
+from nobleflow.protocol.versions import ClusterVersion, VersionRange
 from tests.support.certificates import create_certificates
 from tests.support.waiting import wait_until
 
@@ -185,3 +186,56 @@ async def test_full_write_buffer_closes_the_link() -> None:
             recorders[0].link.send_frame(bytes(1 << 20))
         assert recorders[0].close_count == 0
         await wait_until(lambda: recorders[0].close_count == 1)
+
+
+def build_version_options(oldest: int, newest: int, value: int) -> LinkOptions:
+    return replace(build_options(), cluster_version=ClusterVersion(value, VersionRange(oldest, newest)))
+
+
+@pytest.mark.parametrize(("server_value", "client_value"), [(2, 1), (1, 2)])
+async def test_both_sides_adopt_the_higher_cluster_version(server_value: int, client_value: int) -> None:
+    server_options, options = build_version_options(1, 2, server_value), build_version_options(1, 3, client_value)
+    async with run_server(server_options) as (address, _):
+        link = await connect_link(address, options, Recorder)
+        assert (link.peer_versions, server_options.cluster_version.value, options.cluster_version.value) == (
+            (1, 2),
+            2,
+            2,
+        )
+        link.close()
+        await wait_until(lambda: not options.cluster_version.listeners and not server_options.cluster_version.listeners)
+
+
+@pytest.mark.parametrize("oldest", [1, 2])
+async def test_refusal_names_both_ranges_and_the_cluster_version(oldest: int) -> None:
+    async with run_server(build_version_options(oldest, 2, 2)) as (address, recorders):
+        with pytest.raises(VersionMismatchError, match=f"versions 1-1 and its peer {oldest}-2.* cluster_version=2"):
+            await connect_link(address, build_version_options(1, 1, 1), Recorder)
+        assert recorders == []
+
+
+@pytest.mark.parametrize(("newest", "expected_frames"), [(2, [(b"old", 1), (b"new", 2)]), (1, [(b"old", 1)])])
+@pytest.mark.parametrize("chunk_bytes", [1, 1000])
+async def test_no_frame_overtakes_a_rise_of_the_cluster_version(newest, expected_frames, chunk_bytes) -> None:
+    server_options, options, frames = build_version_options(1, newest, 1), build_version_options(1, 2, 1), []
+    async with run_server(server_options) as (address, recorders):
+        link, sent = await connect_link(address, options, Recorder), bytearray()
+        receiver = recorders[0].link
+        receiver._receive_frame = lambda frame: frames.append((frame, server_options.cluster_version.value))
+        transport, link._transport = link._transport, Mock(write=sent.extend)
+        link.send_frame(b"old")
+        options.cluster_version.raise_to(2)
+        link.send_frame(b"new")
+        for start in range(0, len(sent), chunk_bytes):
+            receiver.data_received(bytes(sent[start : start + chunk_bytes]))
+        transport.close()
+    assert (frames, server_options.cluster_version.value) == (expected_frames, 2)
+
+
+async def test_damaged_notice_does_not_raise_the_cluster_version() -> None:
+    server_options = build_version_options(1, 2, 1)
+    async with run_server(server_options) as (address, recorders):
+        link = await connect_link(address, build_version_options(1, 2, 1), Recorder)
+        link._transport.write(link_module._NOTICE_HEADER.to_bytes(4) + b"\0\2" * 19)
+        await wait_until(lambda: recorders[0].close_count)
+    assert server_options.cluster_version.value == 1

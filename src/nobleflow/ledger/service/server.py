@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from nobleflow.ledger.metadata.version_rules import VERSION_SUBJECT, check_version, store_version
 from nobleflow.ledger.service.activity import ServiceActivity, report_activity
 from nobleflow.ledger.service.batch_writer import BatchWriter
 from nobleflow.ledger.service.retention import (
@@ -24,6 +25,7 @@ from nobleflow.ledger.service.retention import (
 )
 from nobleflow.ledger.service.scans import Scanner
 from nobleflow.ledger.service.writer_process import WriterProcess
+from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage.comparison import compare_copies_periodically
 from nobleflow.ledger.storage.interface import DamageError, LedgerStorage, StandbyError, StorageUnavailableError
 from nobleflow.ledger.wallets.expiry_rules import compute_receipt_time
@@ -40,6 +42,7 @@ from nobleflow.protocol.ledger import (
     ScanOperation,
     TransactionOperation,
 )
+from nobleflow.protocol.versions import ClusterVersion
 
 BATCH_INTERVAL_SECONDS = 0.02
 """The least time between the starts of two batches. An idle service commits at once."""
@@ -74,7 +77,8 @@ async def serve_ledger(
     activity_descriptor: int | None = None,
 ) -> None:
     """Serve until cancelled, then close `storage`. Without `retention`, no receipt is ever deleted."""
-    service = LedgerService(storage, BatchWriter(storage, writer_processes), retention, link_options.secrets)
+    writer = BatchWriter(storage, writer_processes)
+    service = LedgerService(storage, writer, retention, link_options.secrets, link_options.cluster_version)
     server = await serve_links(*parse_address(address), link_options, service.accept_link)
     logger.info("ledger service listening", extra={"address": address})
     tasks: list[asyncio.Task[None]] = [asyncio.create_task(writer.monitor_child()) for writer in writer_processes]
@@ -102,8 +106,14 @@ class _QueuedRequest(NamedTuple):
 
 class LedgerService:
     def __init__(
-        self, storage: LedgerStorage, writer: BatchWriter, retention: RetentionPolicy | None, secrets: Secrets
+        self,
+        storage: LedgerStorage,
+        writer: BatchWriter,
+        retention: RetentionPolicy | None,
+        secrets: Secrets,
+        cluster_version: ClusterVersion | None = None,
     ) -> None:
+        self._cluster_version = cluster_version or ClusterVersion()
         self._secrets = secrets
         self._storage = storage
         self._scanner = Scanner(storage)
@@ -118,6 +128,7 @@ class LedgerService:
         self._commit_count = self._refused_request_count = self._failure_count = 0
         self._writer = writer
         self._write_lock = asyncio.Lock()
+        self._cluster_version.listeners[self._has_work.set] = None
 
     def get_activity(self) -> ServiceActivity:
         is_migrating = self._opening_since is not None and time.monotonic() - self._opening_since > MAX_CONNECT_SECONDS
@@ -154,7 +165,7 @@ class LedgerService:
             try:
                 operation = _operation_decoder.decode(payload)
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                operations.append(OperationError("invalid", f"invalid operation: {error}"))
+                operations.append(OperationError("undecodable", f"invalid operation: {error}"))
                 continue
             if type(operation) is RetireSecret and not self._has_promoted_successor(operation):
                 message = f"the ledger's secrets file does not sign with successor_id={operation.successor_id!r}"
@@ -210,7 +221,15 @@ class LedgerService:
     async def _open_writer(self) -> None:
         self._opening_since = time.monotonic()
         try:
+            check_version(self._cluster_version.value)
             await self._writer.open()
+            # The routers know a later version after `upgrade finalize`, and after a restore of the database.
+            while (version := self._cluster_version.value) > self._storage.cluster_version:
+                check_version(version)
+                keys = StateKeys(fence_subjects={VERSION_SUBJECT})
+                await self._storage.run_transaction(keys, partial(store_version, version=version))
+                await self._writer.open()  # Applies the migrations that waited for this version.
+            self._cluster_version.raise_to(self._storage.cluster_version)
         finally:
             self._opening_since = None
 
@@ -233,9 +252,11 @@ class LedgerService:
             with run_background_tasks(functions):
                 while True:
                     await self._has_work.wait()
+                    if self._cluster_version.value > self._storage.cluster_version:
+                        return
                     start_time = time.monotonic()
                     operation_count = await self._commit_requests()
-                    if not self._requests:
+                    if not self._requests and self._cluster_version.value == self._storage.cluster_version:
                         self._has_work.clear()
                     if operation_count >= MIN_BUSY_BATCH_SIZE:
                         await self._pause_links(start_time + BUSY_BATCH_INTERVAL_SECONDS)

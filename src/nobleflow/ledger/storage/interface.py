@@ -1,16 +1,18 @@
 """The interface of a database, and the schema migrations of each adapter."""
 
 import asyncio
+import re
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from importlib import resources
+from itertools import takewhile
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from nobleflow.ledger.metadata.generation_rules import format_generation_subject
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet, get_partition_range
 from nobleflow.ledger.wallets.expiry_rules import KEY_RETENTION_SECONDS
 from nobleflow.ledger.wallets.refund_rows import EXPIRED_RETRY_CONDITION
-from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.versions import FIRST_VERSION
 
 OutcomeT = TypeVar("OutcomeT")
 Row = Sequence[Any]
@@ -93,9 +95,14 @@ class LedgerStorage(Protocol):
     """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
 
     damage: DamageRecord
+    cluster_version: int
+    """The stored one, as of the last `open`."""
 
     async def open(self) -> None:
-        """Connect, migrate and repair. Call it again after an error of `run_transaction`."""
+        """Connect, migrate and repair. Call it again after an error of `run_transaction`.
+
+        Raise ConfigError if this release does not support the stored cluster version.
+        """
 
     async def run_transaction(
         self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
@@ -148,11 +155,18 @@ def build_delete_fences_statement(partition_time: int) -> str:
                OR {EXPIRED_RETRY_CONDITION}"""
 
 
-def read_migrations(dialect: str, current_version: int) -> list[tuple[int, str]]:
-    """Return the version and the script of each migration after `current_version`, in order."""
+def read_required_version(script: str) -> int:
+    """Return the cluster version for which a migration waits, because it would break the services of earlier ones."""
+    match = re.match(r"-- min_cluster_version=(\d+)\n", script)
+    return int(match[1]) if match else FIRST_VERSION
+
+
+def read_migrations(dialect: str, current_version: int, cluster_version: int = FIRST_VERSION) -> list[tuple[int, str]]:
+    """Return the version and the script of each migration after `current_version` that may run now, in order.
+
+    A schema beyond the last migration is no error. Until the cluster version rises, a later release only expands it.
+    """
     paths = resources.files("nobleflow.ledger").joinpath("migrations", dialect).iterdir()
     migrations = sorted((int(path.name.partition("_")[0]), path.read_text()) for path in paths)
-    latest_version = migrations[-1][0]
-    if current_version > latest_version:
-        raise ConfigError(f"the ledger has schema version {current_version}; this release supports {latest_version}")
-    return [migration for migration in migrations if migration[0] > current_version]
+    pending = (migration for migration in migrations if migration[0] > current_version)
+    return list(takewhile(lambda migration: read_required_version(migration[1]) <= cluster_version, pending))

@@ -12,6 +12,7 @@ from contextlib import asynccontextmanager
 
 import asyncpg
 
+from nobleflow.ledger.metadata.version_rules import SELECT_VERSION, check_version
 from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.ledger.storage.interface import (
     ALL_SHARDS,
@@ -57,9 +58,10 @@ from nobleflow.ledger.storage.postgres_statements import (
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
 from nobleflow.ledger.wallets.refund_rows import add_dependent_rows, list_dependent_keys
 from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.versions import FIRST_VERSION
 
 CONNECT_TIMEOUT_SECONDS = 2.0
-"""For each of the five steps of `open`."""
+"""For each of the six steps of `open`."""
 TRANSACTION_TIMEOUT_SECONDS = 5.0
 MAX_SCAN_CONNECTIONS = 4
 """Three for reports and one for retention."""
@@ -106,6 +108,7 @@ class PostgresStorage:
     def __init__(self, dsn: str, writer_index: int = 0) -> None:
         """Storages with the same `writer_index` share rows of `earnings`, so their commits wait for each other."""
         self.damage = DamageRecord()
+        self.cluster_version = FIRST_VERSION
         self._dsn = dsn
         self._writer_index = writer_index
         self._writer: asyncpg.Connection | None = None
@@ -140,6 +143,14 @@ class PostgresStorage:
                 await create_commit_log(connection)
             if self.damage.suspects:
                 await repair_damage(connection, self.damage)
+        # The version's row may need the steps above. A stale page only lowers it, which the routers correct.
+        async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
+            self.cluster_version = await connection.fetchval(SELECT_VERSION)
+            check_version(self.cluster_version)
+            has_migrations = await has_pending_migrations(connection, self.cluster_version)
+        if has_migrations:
+            async with self._handle_errors(None):
+                await apply_migrations(connection, self.cluster_version)
         async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
             await self._select_plan_mode(connection)
             self._scan_pool = await asyncpg.create_pool(

@@ -8,6 +8,7 @@ from nobleflow.ledger.storage.interface import read_migrations
 from nobleflow.ledger.storage.postgres_connections import LOCK_SCHEMA, execute_transaction, open_transaction
 from nobleflow.ledger.storage.postgres_mirror import repeat_in_mirror
 from nobleflow.ledger.storage.postgres_partitions import merge_oldest_tables
+from nobleflow.protocol.versions import FIRST_VERSION
 
 MIRROR_SCHEMA_VERSION = 6
 """The first with two copies of every row."""
@@ -41,13 +42,12 @@ END $$"""
 logger = logging.getLogger(__name__)
 
 
-async def has_pending_migrations(connection: asyncpg.Connection) -> bool:
-    """Raise ConfigError if the schema is that of a later release."""
-    migrations = read_migrations("postgres", await _read_schema_version(connection))
+async def has_pending_migrations(connection: asyncpg.Connection, cluster_version: int = FIRST_VERSION) -> bool:
+    migrations = read_migrations("postgres", await _read_schema_version(connection), cluster_version)
     return bool(migrations) or await _has_pending_copies(connection)
 
 
-async def apply_migrations(connection: asyncpg.Connection) -> None:
+async def apply_migrations(connection: asyncpg.Connection, cluster_version: int = FIRST_VERSION) -> None:
     create_table = "CREATE TABLE IF NOT EXISTS schema_versions (version integer PRIMARY KEY, applied_at timestamptz)"
     await execute_transaction(connection, f"{LOCK_SCHEMA}; {create_table}")
     await _apply_scripts(connection, MIRROR_SCHEMA_VERSION)
@@ -56,16 +56,18 @@ async def apply_migrations(connection: asyncpg.Connection) -> None:
     while await _has_pending_copies(connection):
         step = _COPY_NEXT_PAGES.format(page_count=COPY_STEP_PAGE_COUNT)
         await execute_transaction(connection, f"SET LOCAL enable_seqscan = on; {LOCK_SCHEMA}; {step}")
-    if migrations := read_migrations("postgres", await _read_schema_version(connection)):
+    if migrations := read_migrations("postgres", await _read_schema_version(connection), cluster_version):
         await merge_oldest_tables(connection)  # A script that alters `receipts` locks all of its tables.
-        await _apply_scripts(connection, migrations[-1][0])
+        await _apply_scripts(connection, migrations[-1][0], cluster_version)
 
 
-async def _apply_scripts(connection: asyncpg.Connection, last_version: int) -> None:
+async def _apply_scripts(
+    connection: asyncpg.Connection, last_version: int, cluster_version: int = FIRST_VERSION
+) -> None:
     await _read_schema_version(connection)  # Prepares its statements while no lock is held.
     async with open_transaction(connection):
         await connection.execute(LOCK_SCHEMA)
-        for version, script in read_migrations("postgres", await _read_schema_version(connection)):
+        for version, script in read_migrations("postgres", await _read_schema_version(connection), cluster_version):
             if version <= last_version:
                 await connection.execute(_build_statements(version, script))
                 await connection.execute(f"INSERT INTO schema_versions VALUES ({version:d}, now())")

@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from nobleflow.ledger.storage.interface import Row, read_migrations
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 
 MISMATCH_SQLSTATE = "NF001"
 """Raised by `mirror.raise_mismatch`."""
@@ -19,7 +20,7 @@ VERIFY_SHARED_PAGES = "SELECT commit_log.verify_commits(0), mirror.verify_partit
 
 _RELATION_NAMES = {
     name
-    for _, script in read_migrations("postgres", 0)
+    for _, script in read_migrations("postgres", 0, SUPPORTED_VERSIONS.newest)
     for name in re.findall(r"(?:CREATE TABLE|CREATE VIEW|RENAME TO) (\w+) ?[(A;]", script)
 }
 _RELATION_REFERENCE = re.compile(rf"\b(FROM|INTO|JOIN|UPDATE) ({'|'.join(sorted(_RELATION_NAMES))})\b")

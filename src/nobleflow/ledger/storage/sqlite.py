@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from nobleflow.ledger.metadata.revocation_rules import get_reissue_range, load_reissues
+from nobleflow.ledger.metadata.version_rules import SELECT_VERSION, check_version
 from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
@@ -43,6 +44,7 @@ from nobleflow.ledger.storage.interface import (
     Row,
     StorageUnavailableError,
     build_delete_fences_statement,
+    read_migrations,
 )
 from nobleflow.ledger.storage.sqlite_copies import is_damage, rebuild_copies
 from nobleflow.ledger.storage.sqlite_mirror import (
@@ -65,6 +67,7 @@ from nobleflow.ledger.wallets.refund_rows import (
     load_retries,
 )
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS
+from nobleflow.protocol.versions import FIRST_VERSION
 
 DATABASE_FILE_NAME = "ledger.sqlite3"
 FILE_NAMES = (DATABASE_FILE_NAME, "mirror.sqlite3")
@@ -77,11 +80,24 @@ class SqliteStorage:
 
     def __init__(self, directory: Path) -> None:
         self.damage = DamageRecord()
+        self.cluster_version = FIRST_VERSION
         self._directory = directory
         self._paths = [directory / name for name in FILE_NAMES]
         self._writer: MirroredWriter | None = None
 
     async def open(self) -> None:
+        await self._open_writer()
+        with self._open_transaction() as transaction:
+            ((self.cluster_version,),) = transaction.read_rows(SELECT_VERSION)
+            ((schema_version,),) = transaction.read_rows("PRAGMA user_version")
+        check_version(self.cluster_version)
+        if read_migrations("sqlite", schema_version, self.cluster_version):
+            self.close()
+            with self._handle_errors():
+                await asyncio.to_thread(self._rebuild_copies, self.cluster_version)
+                self._writer = MirroredWriter(self._paths)
+
+    async def _open_writer(self) -> None:
         self.close()
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not self.damage.suspects:
@@ -130,9 +146,9 @@ class SqliteStorage:
             self._writer.close()
             self._writer = None
 
-    def _rebuild_copies(self) -> bool:
+    def _rebuild_copies(self, cluster_version: int = FIRST_VERSION) -> bool:
         with lock_directory(self._directory):
-            return rebuild_copies(self._paths)
+            return rebuild_copies(self._paths, cluster_version)
 
     async def _run_scan(self, scan: Callable[[Callable[[], bool]], OutcomeT]) -> OutcomeT:
         """`scan` runs in a thread, and gets a function that tells whether it is cancelled."""

@@ -116,7 +116,7 @@ def inspect_copy(connection: sqlite3.Connection) -> Inspection | None:
     return None
 
 
-def rebuild_copies(paths: Sequence[Path]) -> bool:
+def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:
     """Migrate the newest intact file, and copy it to the other. Return whether that other one was damaged or behind."""
     inspections = {path: _inspect_file(path) for path in paths if path.exists() and path.stat().st_size}
     source_path = _select_source(inspections) or paths[0]
@@ -128,7 +128,7 @@ def rebuild_copies(paths: Sequence[Path]) -> bool:
     if inspections and not is_current and not is_target_known:
         raise DamageError(f"path={target_path} and {COMMIT_COUNT_FILE_NAME} are damaged; the other file may be old")
     with closing(connect_copy(source_path)) as source:
-        _migrate_copy(source)
+        _migrate_copy(source, cluster_version)
         try:
             _overwrite_copy(source, target_path)
         except (sqlite3.Error, UnicodeDecodeError) as error:
@@ -166,9 +166,9 @@ def _inspect_file(path: Path) -> Inspection | None:
         return inspect_copy(connection)
 
 
-def _migrate_copy(connection: sqlite3.Connection) -> None:
+def _migrate_copy(connection: sqlite3.Connection, cluster_version: int) -> None:
     """One transaction, so that the digest always fits the schema. A migration counts as a commit."""
-    migrations = read_migrations("sqlite", read_schema_version(connection))
+    migrations = read_migrations("sqlite", read_schema_version(connection), cluster_version)
     scripts = "".join(f"{script}; PRAGMA user_version = {version};" for version, script in migrations)
     connection.executescript(f"BEGIN IMMEDIATE; {scripts}")
     commit_count = connection.execute("SELECT commit_count FROM last_commit").fetchone()[0] + bool(migrations)

@@ -107,4 +107,5 @@ def _build_router_status(reports: list[ProcessReport], faults: SegmentFaults) ->
             ),
             default=REPLICA_COUNT - 1,
         ),
+        versions=info.versions,
     )

@@ -91,9 +91,13 @@ class CheckRevocation(Struct, tag=True):
     entry: RevocationEntry
 
 
-class RevocationStatus(Struct, tag=True):
+class CheckVersion(Struct, tag=True):
+    version: int
+
+
+class Confirmation(Struct, tag=True):
     is_confirmed: bool
-    """The sender enforces the revocation, and has it on its disk."""
+    """The sender enforces the revocation and has it on its disk, or the version is the newest that it supports."""
     router_id: str
     process_ids: list[ProcessId]
     """Of the sender's router, running or not."""
@@ -108,6 +112,7 @@ class GetSecretVersions(Struct, tag=True):
 Request = (
     PullRevocations
     | CheckRevocation
+    | CheckVersion
     | GetSecretVersions
     | ListWorkers
     | GetStatus
@@ -120,7 +125,7 @@ Request = (
 )
 Answer = (
     RevocationPage
-    | RevocationStatus
+    | Confirmation
     | SecretVersions
     | ConnectedWorkers
     | ProcessStatus

@@ -38,6 +38,7 @@ from nobleflow.router.admin.process_status import DRAIN_CHECK, PROCESSES_CHECK, 
 from nobleflow.router.admin.segment_copies import SegmentFaults, find_segment_faults
 from nobleflow.router.admin.segment_inventory import Inventory, InventoryFaults, find_inventory_faults, list_deficits
 from nobleflow.router.admin.segment_routes import SegmentAdminApi
+from nobleflow.router.admin.version_routes import VersionAdminApi
 from nobleflow.router.admin.worker_list import build_worker_page
 from nobleflow.scheduling.workers.history import HistoryTable
 
@@ -53,7 +54,9 @@ class AdminApi:
         caller: PeerCaller,
         histories: HistoryTable,
         list_process_indexes: Callable[[], list[int]],
+        version_api: VersionAdminApi,
     ) -> None:
+        self._version_api = version_api
         self._context = context
         self._membership = membership
         self._caller = caller
@@ -73,6 +76,7 @@ class AdminApi:
             Route("POST", "/admin/routers/{router_id}/drain", self._drain_router),
             Route("DELETE", "/admin/routers/{router_id}", self._retire_router),
             *SegmentAdminApi(self._context, self._caller).list_routes(),
+            *self._version_api.list_routes(),
         ]
 
     async def _check_health(self, request: Request) -> Response:
@@ -99,9 +103,11 @@ class AdminApi:
         reports = list(zip(processes, statuses, strict=True))
         inventory_faults = await self._find_inventory_faults(reports)
         faults = await self._find_segment_faults(reports)
-        return build_json_response(
-            build_cluster_status(self._context.process.router_id, reports, faults, inventory_faults)
-        )
+        status = build_cluster_status(self._context.process.router_id, reports, faults, inventory_faults)
+        if request.head.query.get("ledger_nodes") == "true":
+            status.ledger_nodes = await self._version_api.probe_ledger_nodes()
+        status.cluster_version = self._version_api.cluster_version.value
+        return build_json_response(status)
 
     async def _find_segment_faults(self, reports: list[ProcessReport]) -> SegmentFaults:
         """Ask again about each fault, because a segment opens and expires at different times on its members."""

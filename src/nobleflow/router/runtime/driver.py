@@ -18,6 +18,7 @@ from nobleflow.network.addresses import format_address
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.router.admin.peer_calls import Answer, PeerCall, PeerCaller, PeerReply, Request
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core.router_core import PeerMessage, RouterCore
@@ -55,6 +56,7 @@ class Driver:
         members_file: Path,
         storage: Storage,
         ledger: LedgerPort,
+        cluster_version: ClusterVersion,
         answer_request: Callable[[Request], Answer],
     ) -> None:
         self.cpu_utilization = 0.0
@@ -77,8 +79,12 @@ class Driver:
             process_id=info.process_id,
             membership=self.membership,
             observer=self,
-            server_options=LinkOptions(PEER_SERVICE, security.secrets, security.peer_server_context),
-            client_options=LinkOptions(PEER_SERVICE, security.secrets, security.link_client_context),
+            server_options=LinkOptions(
+                PEER_SERVICE, security.secrets, security.peer_server_context, cluster_version=cluster_version
+            ),
+            client_options=LinkOptions(
+                PEER_SERVICE, security.secrets, security.link_client_context, cluster_version=cluster_version
+            ),
         )
         self.caller = PeerCaller(info.process_id, self._send_frame, answer_request)
         core = RouterCore(

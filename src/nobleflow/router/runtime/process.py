@@ -30,6 +30,7 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.tasks import run_background_tasks
+from nobleflow.network.version_file import load_cluster_version
 from nobleflow.protocol.credentials import is_credential_old
 from nobleflow.protocol.identifiers import SegmentId, build_process_id
 from nobleflow.protocol.ledger import Revocations
@@ -38,6 +39,8 @@ from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.router.admin.peer_calls import (
     Answer,
     CheckRevocation,
+    CheckVersion,
+    Confirmation,
     ForceCloseSegment,
     ForgottenRouters,
     GetInventory,
@@ -48,7 +51,6 @@ from nobleflow.router.admin.peer_calls import (
     PullRevocations,
     Request,
     RetireRouter,
-    RevocationStatus,
     StartDrain,
     StoreTombstones,
 )
@@ -63,6 +65,7 @@ from nobleflow.router.admin.revocation_confirmation import find_unconfirmed_rout
 from nobleflow.router.admin.routes import AdminApi
 from nobleflow.router.admin.segment_copies import describe_copy
 from nobleflow.router.admin.segment_inventory import describe_inventory
+from nobleflow.router.admin.version_routes import VersionAdminApi
 from nobleflow.router.admin.worker_list import describe_connected_workers
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.core.router_core import TIMER_INTERVAL_SECONDS
@@ -77,7 +80,7 @@ from nobleflow.router.runtime.retirement import announce_missing_members, restor
 from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
 from nobleflow.router.runtime.security import monitor_ledger_certificates, reload_certificates, restore_security
-from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_RETIRED
+from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, EXIT_RETIRED
 
 REVOCATION_INTERVAL_SECONDS = 1.0
 DIRECTORY_INTERVAL_SECONDS = 1.0
@@ -113,6 +116,8 @@ class RouterProcess:
         self._config = config
         self._log_handler = log_handler
         self._process_index = process_index
+        self._cluster_version = load_cluster_version(Path(config.data_dir))
+        self._cluster_version.listeners[self._exit_if_version_is_unsupported] = None
         self._data_directory = DataDirectory(config.data_dir, config.router_id)
         self._process_indexes = self._data_directory.list_process_indexes(config.processes)
         self._peer_port = config.peer_port + process_index
@@ -132,9 +137,12 @@ class RouterProcess:
             is_retiring=process_index >= config.processes,
         )
         self._storage = FileStorage(directory / "journal")
+        ledger_options = LinkOptions(
+            LEDGER_SERVICE, security.secrets, security.link_client_context, cluster_version=self._cluster_version
+        )
         self._ledger = LedgerClient(
             config.ledger_addresses,
-            LinkOptions(LEDGER_SERVICE, security.secrets, security.link_client_context),
+            ledger_options,
             self._apply_revocations,
             self._confirm_revocations,
         )
@@ -147,6 +155,7 @@ class RouterProcess:
             members_file=directory / "members.json",
             storage=self._storage,
             ledger=self._ledger,
+            cluster_version=self._cluster_version,
             answer_request=self._answer_request,
         )
         self._core = self._driver.core
@@ -170,9 +179,8 @@ class RouterProcess:
             self._driver.membership,
             self._driver.caller,
         )
-        self._api_context.find_unconfirmed_routers = partial(
-            find_unconfirmed_routers, self._info, self._driver.membership, self._driver.caller
-        )
+        find_routers = partial(find_unconfirmed_routers, self._info, self._driver.membership, self._driver.caller)
+        self._api_context.find_unconfirmed_routers = lambda entry: find_routers(CheckRevocation(entry))
         self._enforced_digest = 0
         self._core.set_payee_check(self._api_context.revocations.is_payee_revoked)
         self._core.journal.fences.released_ids = self._api_context.revocations.released_segment_ids
@@ -197,6 +205,7 @@ class RouterProcess:
             self._driver.caller,
             self._core.histories,
             lambda: self._process_indexes,
+            VersionAdminApi(config.ledger_addresses, ledger_options, find_routers),
         )
         self._api_server = ApiServer(self._api_context, admin_api.list_routes())
 
@@ -351,13 +360,23 @@ class RouterProcess:
             await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
             self._enforce_revocations()
 
-    def _check_revocation(self, entry: RevocationEntry) -> RevocationStatus:
+    def _exit_if_version_is_unsupported(self) -> None:
+        """A router with an empty or old disk learns the cluster version only from its first link."""
+        if refusal := self._cluster_version.find_refusal():
+            logger.critical("router process cannot start", extra={"reason": f"the cluster has {refusal}"})
+            logging.shutdown()
+            os._exit(EXIT_CONFIG_ERROR)
+
+    def _check_revocation(self, entry: RevocationEntry) -> Confirmation:
         if self._enforced_digest != self._api_context.revocations.digest:
             self._enforce_revocations()
+        return self._build_confirmation(self._revocation_sync.has_stored_entry(entry))
+
+    def _build_confirmation(self, is_confirmed: bool) -> Confirmation:
         membership, router_id = self._driver.membership, self._info.router_id
         router_ids = {peer.info.router_id for peer in membership.list_peers() if not peer.is_retired}
-        return RevocationStatus(
-            self._revocation_sync.has_stored_entry(entry),
+        return Confirmation(
+            is_confirmed,
             router_id,
             [build_process_id(router_id, index) for index in {self._process_index, *self._process_indexes}],
             [*router_ids, *membership.list_forgotten_routers()],
@@ -381,6 +400,8 @@ class RouterProcess:
             return self._revocation_sync.answer_pull(request)
         if isinstance(request, CheckRevocation):
             return self._check_revocation(request.entry)
+        if isinstance(request, CheckVersion):
+            return self._build_confirmation(request.version == self._cluster_version.supported.newest)
         if isinstance(request, GetSecretVersions):
             return self._secrets_sync.file_versions
         if isinstance(request, ListWorkers):

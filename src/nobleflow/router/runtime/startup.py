@@ -3,6 +3,7 @@
 import logging
 import os
 from functools import partial
+from pathlib import Path
 
 from nobleflow.dataplane.kernels.cache import write_errors
 from nobleflow.network.accepted_files import AcceptedFiles
@@ -12,6 +13,7 @@ from nobleflow.network.forking import pin_process
 from nobleflow.network.heartbeat import Heartbeat
 from nobleflow.network.listener import create_listener
 from nobleflow.network.logs import configure_logging
+from nobleflow.network.version_file import load_cluster_version
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import list_unknown_variables
 from nobleflow.router.runtime.data_directory import DataDirectory
@@ -32,6 +34,7 @@ def run_router(config: RouterConfig) -> int:
         logger.warning("environment variable is not a router setting", extra={"variable": variable})
     if write_errors:
         logger.warning("compiled code is not cached; set XDG_CACHE_HOME", extra={"reason": str(write_errors[0])})
+    load_cluster_version(Path(config.data_dir))  # Before anything is written.
     configure_server_process()
     load_security(config)
     accepted_files = AcceptedFiles.create_empty()
