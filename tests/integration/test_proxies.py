@@ -1,13 +1,10 @@
 """Real proxies in front of a router: nginx with its defaults, and HAProxy with the files of deploy/."""
 
 import asyncio
-import contextlib
 import ctypes
-import os
 import re
-import socket
 import subprocess
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,6 +15,7 @@ from nobleflow.network.event_loop import run_event_loop
 from tests.support.integration.openai_clients import LANGUAGES, Answer
 from tests.support.integration.operations import DEPLOY_DIRECTORY
 from tests.support.integration.probe import ProbeFactory
+from tests.support.integration.proxies import run_proxy
 from tests.support.unit.api import (
     build_request,
     connect_socket,
@@ -38,20 +36,6 @@ http {{
     server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {router_url}; }} }}
 }}
 """
-
-
-@contextlib.asynccontextmanager
-async def run_proxy(port: int, *command: object, **environment: str) -> AsyncIterator[None]:
-    def is_listening() -> bool:
-        with socket.socket() as client_socket:
-            return client_socket.connect_ex(("127.0.0.1", port)) == 0
-
-    with subprocess.Popen(list(map(str, command)), env=os.environ | environment) as process:
-        try:
-            await wait_until(is_listening)
-            yield
-        finally:
-            process.kill()
 
 
 async def test_stream_behind_nginx_raises_in_both_sdks_when_its_router_is_killed(
