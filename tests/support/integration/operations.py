@@ -13,7 +13,7 @@ from tests.support.integration.commands import run_command
 from tests.support.integration.probe import Document, Probe, Response, Stream
 from tests.support.waiting import wait_until
 
-DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
 
 
 async def send_request(probe: Probe, method: str, path: str, body: Document | None = None, **options) -> Response:
