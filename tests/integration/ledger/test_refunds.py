@@ -90,7 +90,7 @@ def generate_operations(random, operation_count):
 async def test_any_batching_gives_the_refunds_of_a_complete_in_memory_ledger(
     database, allocate_port, monkeypatch, max_group_rows
 ):
-    for module in "refund_rules", "sqlite", "postgres_statements":
+    for module in "wallets.refund_rules", "storage.sqlite", "storage.postgres_statements":
         monkeypatch.setattr(f"nobleflow.ledger.{module}.MAX_GROUP_ROWS", max_group_rows)
     random, complete_state, storage = Random(0), LedgerState(), database.create_storage()
     operations = generate_operations(random, 1500)

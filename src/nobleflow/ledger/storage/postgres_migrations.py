@@ -7,7 +7,6 @@ import asyncpg
 from nobleflow.ledger.storage.interface import read_migrations
 from nobleflow.ledger.storage.postgres_connections import LOCK_SCHEMA, execute_transaction, open_transaction
 from nobleflow.ledger.storage.postgres_mirror import repeat_in_mirror
-from nobleflow.ledger.storage.postgres_partitions import merge_oldest_tables
 from nobleflow.protocol.versions import FIRST_VERSION
 
 MIRROR_SCHEMA_VERSION = 6
@@ -57,7 +56,6 @@ async def apply_migrations(connection: asyncpg.Connection, cluster_version: int 
         step = _COPY_NEXT_PAGES.format(page_count=COPY_STEP_PAGE_COUNT)
         await execute_transaction(connection, f"SET LOCAL enable_seqscan = on; {LOCK_SCHEMA}; {step}")
     if migrations := read_migrations("postgres", await _read_schema_version(connection), cluster_version):
-        await merge_oldest_tables(connection)  # A script that alters `receipts` locks all of its tables.
         await _apply_scripts(connection, migrations[-1][0], cluster_version)
 
 
