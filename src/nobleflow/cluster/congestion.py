@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from math import inf
 
 from nobleflow.protocol.identifiers import ProcessId, count_routers
+from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS
 
 NORMAL_DELAY_SECONDS = 0.1
 """A busy peer stays below it, and one retransmission by TCP exceeds it."""
@@ -48,7 +49,7 @@ class CongestionMonitor:
         self.frame_intervals: dict[ProcessId, float] = {}
         """The least seconds between two frames to each peer whose own frames are late."""
         self._links: dict[ProcessId, _Link] = {}
-        self._reviewed_at = -inf
+        self._reviewed_at = self._timer_late_at = -inf
         self._late_review_count = 0
         self._congested_review_count = 0
 
@@ -56,6 +57,14 @@ class CongestionMonitor:
     def is_congested(self) -> bool:
         """Whether frames from most routers keep arriving very late, so that the cause is here or everywhere."""
         return self._congested_review_count >= _CONGESTED_REVIEW_COUNT
+
+    def has_recent_delay(self, now: float) -> bool:
+        """A delay that is too short to raise `timeout_factor` can recur on each hop of a command and its answer."""
+        return now < max(self.delayed_at, self._timer_late_at) + DELAY_MEMORY_SECONDS
+
+    def record_timer_lag(self, lag_seconds: float, now: float) -> None:
+        if lag_seconds > NORMAL_DELAY_SECONDS:
+            self._timer_late_at = now
 
     def record_frame(self, sender_id: ProcessId, boot_id: int, sent_at: float, read_at: float, now: float) -> None:
         """Every frame that arrived before `read_at` had been read by then, so a later wait was in this process.

@@ -34,6 +34,9 @@ class Outbox:
         """Multiplies every wait for a peer's answer, and the time until a message is repeated."""
         return self._congestion.timeout_factor
 
+    def has_recent_delay(self, now: float) -> bool:
+        return self._congestion.has_recent_delay(now)
+
     def send(self, process_id: ProcessId, message: Struct) -> None:
         batch = self._batches.get(process_id)
         if batch is None:

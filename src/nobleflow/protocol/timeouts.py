@@ -4,6 +4,8 @@
 
 REPLACEMENT_TIMEOUT_SECONDS = 10.0
 """A stream is interrupted only after a search of this length."""
+MAX_INTERRUPTION_DELAY_SECONDS = 15.0
+"""Between the loss of a worker and the interruption, unless a router has a fault."""
 MAX_SILENCE_SECONDS = 1.0
 """A response that has started gets a token or a keepalive this often."""
 START_TIMEOUT_SECONDS = 4.0
@@ -25,6 +27,10 @@ STALL_SECONDS = 0.5
 """After a longer stall of this process, its workers' silence proves nothing."""
 LONG_PAUSE_SECONDS = 1.0
 """Longer than the verification of all readers takes, which must not cause the next one."""
+DELAY_MEMORY_SECONDS = 1.5
+"""For this long after a late timer or a peer's late frame, a worker's timeout may be the routers' fault."""
+UNDELAYED_SEARCH_SECONDS = 3.0
+"""How long a search continues after its last candidate that a router may have delayed."""
 
 # Leases of readers and registries at a stream's leader.
 
@@ -47,6 +53,9 @@ MAX_RELEASE_WAIT_SECONDS = CANCELLATION_DELAY_SECONDS + 0.75
 
 assert 2 * KEEPALIVE_CHECK_SECONDS + STALL_SECONDS <= MAX_SILENCE_SECONDS, (
     "a short stall would delay a keepalive too long"
+)
+assert REPLACEMENT_TIMEOUT_SECONDS + DELAY_MEMORY_SECONDS + UNDELAYED_SEARCH_SECONDS < MAX_INTERRUPTION_DELAY_SECONDS, (
+    "one late timer would postpone an interruption too long"
 )
 assert MAX_TICK_SECONDS / 2 < MAX_BILLED_PAUSE_SECONDS, "the time between a tick's two timers would count as a pause"
 assert MAX_BILLED_PAUSE_SECONDS < LONG_PAUSE_SECONDS, "every pause would verify all readers"

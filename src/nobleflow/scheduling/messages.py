@@ -192,6 +192,8 @@ class JobReport(JobMessage, tag="s_report"):
     """The worker has said that it is still receiving or tokenizing the prompt."""
     secret_id: str = ""
     """Of the connection's credential, if the job is restored."""
+    has_recent_delay: bool = False
+    """The registry's process or its links were late, so the job's commands and answers may have been late too."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):

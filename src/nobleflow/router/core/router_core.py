@@ -285,7 +285,9 @@ class RouterCore:
         read_at, now = self._checked_at, self._clock.monotonic()
         self._read_at, self._checked_at = read_at, now
         self._congestion.check_timeouts(now)
-        self._shedder.record_timer_lag(now - read_at - self._get_timer_interval())
+        lag_seconds = now - read_at - self._get_timer_interval()
+        self._shedder.record_timer_lag(lag_seconds)
+        self._congestion.record_timer_lag(lag_seconds, now)
         if now - read_at > STALL_SECONDS:
             self._registry.handle_stall(now)
             for stream in self._streams.values():

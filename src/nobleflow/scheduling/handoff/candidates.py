@@ -54,6 +54,7 @@ class Candidates:
         "_searched_since",
         "_stream",
         "attempts",
+        "delayed_at",
         "jobs",
         "pool_key",
     )
@@ -64,6 +65,8 @@ class Candidates:
         self.pool_key = context.directory.find_pool_key(stream.request)
         self.jobs: list[JobProxy] = []
         self.attempts = FailedAttempts()
+        self.delayed_at = -inf
+        """When a slow router last may have delayed a job."""
         self._query: SlotQuery | None = None
         self._searched_since = inf
         self._retried_primary: JobProxy | None = None
@@ -121,6 +124,8 @@ class Candidates:
         """Stop the jobs that failed, and prepare or update the others."""
         replaced_ids = self._list_replaced_worker_ids()
         for job in list(self.jobs):
+            if job.detect_router_delay(now):
+                self.delayed_at = now
             if job.worker_id in replaced_ids:  # It became a candidate while it was only preempted.
                 self.stop_job(job)
             elif not job.is_prepared and not self.may_prepare:
@@ -154,7 +159,7 @@ class Candidates:
         if job.condition == "invalid" and refusal is None:
             self._context.histories.start_quarantine(job.worker_id, "impossible_context", now)
         elif cause := {"lost": "disconnected", "healthy": "no_progress"}.get(job.condition):
-            job.send_timeout(cause)
+            job.report_timeout(cause, now)
 
     def adopt_job(self, job: JobProxy) -> None:
         self.jobs.append(job)

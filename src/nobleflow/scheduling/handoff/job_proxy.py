@@ -118,6 +118,8 @@ class JobProxy:
     """For acceptance, and then for the first token."""
     is_prepared: bool = False
     is_failure_recorded: bool = False
+    was_delayed: bool = False
+    """A router was slow while it was a candidate, so its failure says little about its worker."""
     decodes: bool = False
     decodes_since: float | None = None
     """When it was first told to generate early."""
@@ -218,8 +220,15 @@ class JobProxy:
         self.heard_at = self.condition_since = now
         self.postpone_deadlines(now)
 
+    def detect_router_delay(self, now: float) -> bool:
+        """Return whether its leader, its registry or the link between them has just been slow."""
+        is_registry_late = self.is_out_of_contact or (self.report is not None and self.report.has_recent_delay)
+        is_delayed = is_registry_late or self._outbox.has_recent_delay(now)
+        self.was_delayed |= is_delayed
+        return is_delayed
+
     def start_epoch(self) -> None:
-        self.start_offset = self._stream.next_offset
+        self.start_offset, self.was_delayed = self._stream.next_offset, False
 
     def set_registry(self, registry_id: ProcessId) -> None:
         self.registry_id = registry_id
@@ -274,7 +283,7 @@ class JobProxy:
         transfer_seconds = len(request) / _PREPARE_BYTES_PER_SECOND
         self.is_prepared = True
         self._accept_deadline = now + transfer_seconds + _ACCEPT_SECONDS
-        self.deadline = now + transfer_seconds + _DEADLINE_MARGIN_SECONDS
+        self.deadline = now + transfer_seconds + _DEADLINE_MARGIN_SECONDS * self._outbox.timeout_factor
         download_seconds = (len(request) + 4 * stream.next_offset) / _MIN_DOWNLINK_BYTES_PER_SECOND
         preparation_seconds = download_seconds + compute_tokenization_timeout(len(request))
         self._preparation_deadline = now + preparation_seconds + _ACCEPT_SECONDS
@@ -335,8 +344,10 @@ class JobProxy:
         result = ClaimResult(self._stream.receipt, "paid", amount, len(self._stream.assignments))
         self._send(ReportPayment(self.worker_id, result))
 
-    def send_timeout(self, cause: str) -> None:
-        self._send(ReportTimeout(self.worker_id, cause))
+    def report_timeout(self, cause: str, now: float) -> None:
+        """Tell the worker's registry, unless a router may be the cause."""
+        if not (self.was_delayed or self.detect_router_delay(now)):
+            self._send(ReportTimeout(self.worker_id, cause))
 
     def send_release(self) -> None:
         self._send(ReleaseJob(self._stream.receipt, self.worker_id))

@@ -13,7 +13,12 @@ from nobleflow.dataplane.prefills import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
-from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS, REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import (
+    LEASE_TIMEOUT_SECONDS,
+    RENEWAL_INTERVAL_SECONDS,
+    REPLACEMENT_TIMEOUT_SECONDS,
+    UNDELAYED_SEARCH_SECONDS,
+)
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.handoff.attempts import EMPTY_OUTPUT_VIOLATIONS, is_request_at_fault
 from nobleflow.scheduling.handoff.candidates import Candidates, HandoffContext, SlotQuery
@@ -470,7 +475,7 @@ class Handoff:
                 self._candidates.attempts.record_suspect(primary.worker_id, "failed")
             elif state is State.FAILED and primary.condition == "healthy":
                 primary.mark_failure_recorded()
-                primary.send_timeout("no_progress")
+                primary.report_timeout("no_progress", now)
 
     def _needs_competitors(self, now: float) -> bool:
         return self._is_token_late(now) or self._candidates.attempts.count_parallel_jobs() > 1
@@ -619,7 +624,10 @@ class Handoff:
         return None
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
-        """Only time in which this process ran, and no job was accepted, preparing or awaiting a permit, counts."""
+        """Only time in which this process ran, and no job was accepted, preparing or awaiting a permit, counts.
+
+        It counts more slowly while peers' answers take longer. See journal/bugs/slow-routers-interrupt-streams.md.
+        """
         if self._needed_since is None:
             self._counted_at = None
             return None
@@ -635,9 +643,12 @@ class Handoff:
             return None
         is_waiting = self._candidates.awaits_permit or any(job.is_preparing for job in self._candidates.jobs)
         if self._counted_at is not None and not is_waiting:
-            self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS)
+            timeout_factor = self._context.outbox.timeout_factor
+            self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS) / timeout_factor
         self._counted_at = now
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
+            return None
+        if now < self._candidates.delayed_at + UNDELAYED_SEARCH_SECONDS:
             return None
         # A leader that has lost its quorum steps down only later, and may be cut off from every free worker.
         is_expired = self._search_seconds - self._stream.get_quorum_silence_seconds() > REPLACEMENT_TIMEOUT_SECONDS

@@ -34,3 +34,7 @@ class SessionContext:
     """For a worker that joins a busy process. Many do so when a router fails, and CPU and network are scarcest."""
     # The stream layer is built on top of the pools, and sets this afterwards.
     answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)
+
+    def may_cause_timeouts(self, now: float) -> bool:
+        """Return whether this process or its network is slow enough to make correct workers time out."""
+        return self.outbox.has_recent_delay(now) or self.outbox.timeout_factor > 2 or self.health.is_suspect(now)

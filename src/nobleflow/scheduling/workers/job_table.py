@@ -132,6 +132,7 @@ class JobTable:
             has_heard_leader and (worker.is_silence_confirmed or not worker.is_silent),
             job.is_preparing,
             self._connection.secret_id if job.is_restored else "",
+            self._context.outbox.has_recent_delay(now),
         )
         job.lease.send_renewal(self._context.outbox, report, now)
 

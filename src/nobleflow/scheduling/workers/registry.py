@@ -233,7 +233,7 @@ class WorkerRegistry:
 
     def _record_timeout(self, report: ReportTimeout, now: float) -> None:
         """A slow router or network makes correct workers time out, many at once. That must not shrink the fleet."""
-        is_late = self._context.outbox.timeout_factor > 2 or self._context.health.is_suspect(now)
+        is_late = self._context.may_cause_timeouts(now)
         if is_late or not self._context.histories.get_history(report.worker_id).record_timeout(now):
             return
         other_sessions = (session for worker_id, session in self.sessions.items() if worker_id != report.worker_id)

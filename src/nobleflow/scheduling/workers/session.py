@@ -279,8 +279,9 @@ class WorkerSession:
                 self._report_preparation(job.receipt)
         self.jobs.remove_job(job)
         if worker.is_overdue and worker.used_slot_count == worker.held_slot_count:
-            worker.is_overdue = False  # Its reports arrived without steps, which no network causes.
-            self._context.histories.start_quarantine(worker.worker_id, "no_progress", now)
+            worker.is_overdue = False  # Its reports arrived without steps, which only a late command explains.
+            if not self._context.may_cause_timeouts(now):
+                self._context.histories.start_quarantine(worker.worker_id, "no_progress", now)
         elif job.is_stalled:
             outbox.send(outbox.local_id, ReportTimeout(worker.worker_id, "no_progress"))
         elif job.has_sent_last_token or is_completed:

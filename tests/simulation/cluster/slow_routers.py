@@ -1,0 +1,46 @@
+"""Routers that get little CPU time: they never stall for long, but every step takes an iteration of a slow loop."""
+
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.events import Machine
+from tests.simulation.cluster.routers import RouterProcess
+
+
+class SlowMachine(Machine):
+    iteration_seconds = 0.0
+    """The duration of an iteration of the event loop, or 0 for full speed."""
+
+    def slow_down(self, iteration_seconds, duration_seconds):
+        self.iteration_seconds = iteration_seconds
+        self.events.schedule(duration_seconds, setattr, self, "iteration_seconds", 0.0)
+        self._run_iteration()
+
+    def _run_iteration(self):
+        self.resume()
+        if self.iteration_seconds:
+            self.is_paused = True
+            self.events.schedule(self.iteration_seconds, self._run_iteration)
+
+
+class SlowProcess(RouterProcess):
+    machine_class = SlowMachine
+
+
+class SlowCluster(SimulatedCluster):
+    process_class = SlowProcess
+
+    def slow_down_router(self, router, iteration_seconds, duration_seconds):
+        for process in router.processes:
+            process.machine.slow_down(iteration_seconds, duration_seconds)
+
+    def delay_links(self, router, delay_seconds, duration_seconds):
+        """Delay every frame between `router` and its peers, in both directions."""
+        network, send_frame = self.network, self.network.send
+
+        def send_delayed_frame(sender, receiver_id, receive):
+            if router in (sender.router, network.processes[receiver_id].router):
+                self.events.schedule(delay_seconds, send_frame, sender, receiver_id, receive)
+            else:
+                send_frame(sender, receiver_id, receive)
+
+        network.send = send_delayed_frame
+        self.events.schedule(duration_seconds, delattr, network, "send")
