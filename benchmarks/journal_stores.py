@@ -20,11 +20,12 @@ from pathlib import Path
 import lmdb
 
 from nobleflow.journal.config import JournalConfig
-from nobleflow.journal.consensus.health import MonitoredStorage, RunningClock
+from nobleflow.journal.consensus.health import MonitoredStorage
 from nobleflow.journal.storage.file_storage import FileStorage
 from nobleflow.journal.storage.interface import DeleteFile, StorageCompletion
 from nobleflow.journal.storage.records import Record, add_checksum
 from nobleflow.journal.storage.write_ahead_log import WriteAheadLog
+from nobleflow.protocol.pauses import RunningClock
 
 TICK_SECONDS = 0.01
 TICKS_PER_SEGMENT = 1000

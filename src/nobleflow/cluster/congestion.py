@@ -8,12 +8,10 @@ from dataclasses import dataclass
 from math import inf
 
 from nobleflow.protocol.identifiers import ProcessId, count_routers
-from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS
+from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS, NORMAL_STALL_SECONDS
 
 NORMAL_DELAY_SECONDS = 0.1
 """A busy peer stays below it, and one retransmission by TCP exceeds it."""
-_NORMAL_STALL_SECONDS = 0.4
-"""A shorter stall of this process must not delay its detection of failures."""
 MAX_TIMEOUT_FACTOR = 10.0
 MAX_FRAME_INTERVAL_SECONDS = 0.25
 _MIN_FRAME_INTERVAL_SECONDS = 0.04
@@ -82,7 +80,7 @@ class CongestionMonitor:
         network_seconds = delay_seconds - (now - read_at)
         is_late = network_seconds > NORMAL_DELAY_SECONDS
         # TCP doubles its delay with each loss, so the timeouts must be ahead of it from the first one on.
-        factor = 2 * delay_seconds / NORMAL_DELAY_SECONDS if is_late else delay_seconds / _NORMAL_STALL_SECONDS
+        factor = 2 * delay_seconds / NORMAL_DELAY_SECONDS if is_late else delay_seconds / NORMAL_STALL_SECONDS
         self.timeout_factor = max(self.timeout_factor, min(factor, MAX_TIMEOUT_FACTOR))
         if is_late:
             interval_seconds = min(network_seconds / 2, MAX_FRAME_INTERVAL_SECONDS)

@@ -2,9 +2,9 @@
 
 from collections.abc import Callable, Hashable
 
-from nobleflow.journal.consensus.health import RunningClock
 from nobleflow.journal.rate_limit import RateLimit
 from nobleflow.protocol.clock import Clock
+from nobleflow.protocol.pauses import RunningClock
 
 CATCH_UP_BURST_SECONDS = 0.05
 MAX_LOOP_SHARE = 0.1

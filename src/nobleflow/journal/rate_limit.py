@@ -2,7 +2,7 @@
 
 from math import inf
 
-from nobleflow.journal.consensus.health import RunningClock
+from nobleflow.protocol.pauses import RunningClock
 
 
 class RateLimit:

@@ -23,10 +23,20 @@ MAX_FRAME_WAIT_SECONDS = 0.15
 """How long a message to a peer may wait for others."""
 KEEPALIVE_CHECK_SECONDS = 0.25
 """The longest silence of a response is two of these."""
+MAX_CLOCK_STEP_SECONDS = 0.1
+"""Of the time between two of its steps, the journal's timeouts count at most this."""
+MAX_SEARCH_STEP_SECONDS = 0.25
+"""The same for the search for a worker."""
+MAX_REDUNDANCY_STEP_SECONDS = 0.5
+"""The same for the wait until a segment's member is replaced."""
+NORMAL_STALL_SECONDS = 0.4
+"""A shorter stall of this process does not lengthen its waits for peers."""
 STALL_SECONDS = 0.5
 """After a longer stall of this process, its workers' silence proves nothing."""
 LONG_PAUSE_SECONDS = 1.0
 """Longer than the verification of all readers takes, which must not cause the next one."""
+MIN_ABSENCE_SECONDS = 3.0
+"""A shorter absence cannot hide a `force-close`, which first waits 4 s for a leader."""
 DELAY_MEMORY_SECONDS = 1.5
 """For this long after a late timer or a peer's late frame, a worker's timeout may be the routers' fault."""
 UNDELAYED_SEARCH_SECONDS = 3.0
@@ -58,6 +68,8 @@ assert REPLACEMENT_TIMEOUT_SECONDS + DELAY_MEMORY_SECONDS + UNDELAYED_SEARCH_SEC
     "one late timer would postpone an interruption too long"
 )
 assert MAX_TICK_SECONDS / 2 < MAX_BILLED_PAUSE_SECONDS, "the time between a tick's two timers would count as a pause"
+assert MAX_TICK_SECONDS <= MAX_CLOCK_STEP_SECONDS, "the journal's clock would run slowly between two ticks"
+assert NORMAL_STALL_SECONDS <= STALL_SECONDS, "a stall that excuses workers would not excuse peers"
 assert MAX_BILLED_PAUSE_SECONDS < LONG_PAUSE_SECONDS, "every pause would verify all readers"
 assert RENEWAL_INTERVAL_SECONDS + MAX_TICK_SECONDS + MAX_FRAME_WAIT_SECONDS < LEASE_TIMEOUT_SECONDS, (
     "a lease would expire while its renewal waits to be sent"

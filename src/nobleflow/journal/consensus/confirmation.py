@@ -4,7 +4,6 @@ import logging
 from collections.abc import Callable
 from math import inf
 
-from nobleflow.journal.consensus.health import RunningClock
 from nobleflow.journal.consensus.voter_configuration import (
     VoterConfiguration,
     decode_configuration,
@@ -12,6 +11,7 @@ from nobleflow.journal.consensus.voter_configuration import (
 )
 from nobleflow.protocol.identifiers import SegmentId
 from nobleflow.protocol.ledger import MAX_CONFIGURATION_BYTES, RecordGeneration, SegmentRecord
+from nobleflow.protocol.pauses import RunningClock
 
 logger = logging.getLogger(__name__)
 

@@ -8,13 +8,14 @@ from nobleflow.journal.catch_up_queue import CatchUpQueue
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.consensus.confirmation import GenerationRecorder
 from nobleflow.journal.consensus.fences import SegmentFences
-from nobleflow.journal.consensus.health import MonitoredStorage, PeerHealth, RunningClock
+from nobleflow.journal.consensus.health import MonitoredStorage, PeerHealth
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT, list_holders
 from nobleflow.journal.interface import JournalObserver, Member
 from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.rate_limit import RateLimit
 from nobleflow.journal.statistics import CommitDurations
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.pauses import RunningClock
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -3,9 +3,9 @@
 from collections.abc import Container
 from math import inf
 
-from nobleflow.journal.consensus.health import RunningClock
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import SegmentId
+from nobleflow.protocol.pauses import RunningClock
 
 CONFIRMATION_LIFETIME_SECONDS = 1.0
 LEDGER_TIMEOUT_SECONDS = 1.5

@@ -1,41 +1,19 @@
 """Failure detection for peers and for the local disk, on a clock that ignores stalls of this process."""
 
 import logging
-from math import inf
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.storage.interface import Storage, StorageCompletion, StorageOperation, StorageQueue
-from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.pauses import RunningClock
 
 logger = logging.getLogger(__name__)
 
-MAX_CLOCK_STEP_SECONDS = 0.1
-MIN_ABSENCE_SECONDS = 3.0
-"""A shorter absence cannot hide a `force-close`, which first waits 4 s for a leader."""
 PEER_FAILURE_SECONDS = 3.0
 STORAGE_FAILURE_SECONDS = 2.0
 STORAGE_RETRY_SECONDS = 0.5
 FREE_SPACE_INTERVAL_SECONDS = 1.0
 HUNG_WRITE_SECONDS = 3.0
-
-
-class RunningClock:
-    """Counts the time during which the event loop ran, so that a process never blames others for its own stall."""
-
-    def __init__(self, clock: Clock) -> None:
-        self.now = 0.0
-        self.stall_ended_at = -inf
-        """The value of `now` after the last stall of over MIN_ABSENCE_SECONDS."""
-        self._clock = clock
-        self._monotonic_time = clock.monotonic()
-
-    def advance_time(self) -> None:
-        monotonic_time = self._clock.monotonic()
-        self.now += min(monotonic_time - self._monotonic_time, MAX_CLOCK_STEP_SECONDS)
-        if monotonic_time - self._monotonic_time > MIN_ABSENCE_SECONDS:
-            self.stall_ended_at = self.now
-        self._monotonic_time = monotonic_time
 
 
 class PeerHealth:

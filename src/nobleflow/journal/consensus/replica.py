@@ -7,7 +7,6 @@ from nobleflow.journal.consensus.boots import Incarnations, raise_incarnation
 from nobleflow.journal.consensus.confirmation import LedgerConfirmation
 from nobleflow.journal.consensus.context import Context
 from nobleflow.journal.consensus.election import Election
-from nobleflow.journal.consensus.health import MIN_ABSENCE_SECONDS
 from nobleflow.journal.consensus.leadership import Leadership
 from nobleflow.journal.consensus.recovery import Recovery
 from nobleflow.journal.consensus.segment_log import SegmentLog
@@ -32,6 +31,7 @@ from nobleflow.journal.messages import (
     VoteRequest,
 )
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.timeouts import MIN_ABSENCE_SECONDS
 
 logger = logging.getLogger(__name__)
 

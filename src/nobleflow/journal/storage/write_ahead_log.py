@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
-from nobleflow.journal.consensus.health import MonitoredStorage, RunningClock
+from nobleflow.journal.consensus.health import MonitoredStorage
 from nobleflow.journal.storage.interface import StorageOperation, WriteFile
 from nobleflow.journal.storage.records import (
     FILE_HEADER_BYTES,
@@ -19,6 +19,7 @@ from nobleflow.journal.storage.records import (
     encode_record_header,
 )
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, SegmentId
+from nobleflow.protocol.pauses import RunningClock
 
 MAX_FILE_AGE_SECONDS = 10.0
 SCAN_BUFFER_BYTES = 1 << 20

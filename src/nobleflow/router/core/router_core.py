@@ -27,8 +27,9 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
 from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.pauses import Pause, PauseDetector
 from nobleflow.protocol.streams import Assignment, NewStream
-from nobleflow.protocol.timeouts import STALL_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.router.core.config import CoreConfig
 from nobleflow.router.core.drain import Drain
 from nobleflow.router.core.forwarding import ForwardedBatch, Forwarder
@@ -41,7 +42,6 @@ from nobleflow.router.core.load import (
     compute_tick_share,
 )
 from nobleflow.router.core.pacing import FramePacer
-from nobleflow.router.core.pauses import Pause, PauseDetector
 from nobleflow.router.core.ticks import NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
@@ -50,6 +50,7 @@ from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.history import HistoryTable
+from nobleflow.scheduling.workers.own_health import OwnHealth
 from nobleflow.scheduling.workers.prompt_permits import PermitMessage
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.workers.registry import WorkerRegistry
@@ -150,8 +151,15 @@ class RouterCore:
             clock, outbox, self._reachability, ledger, random, info.boot_id, self._ticks.request_replay
         )
         self.histories = histories = HistoryTable(outbox, membership)
+        self._pauses = PauseDetector(clock)
         self._sessions = SessionContext(
-            config, clock, outbox, LeaseTable(outbox, RenewJobGroup, info.boot_id), histories, Ingress(random)
+            config,
+            clock,
+            outbox,
+            LeaseTable(outbox, RenewJobGroup, info.boot_id),
+            histories,
+            Ingress(random),
+            OwnHealth(self._pauses),
         )
         self._registry = WorkerRegistry(
             self._sessions, info, membership, self._reachability, vocabularies.by_model, random
@@ -212,8 +220,7 @@ class RouterCore:
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: set[ProcessId] = set()
         self._stream_check_count = 0
-        self._read_at = self._checked_at = self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
-        self._pauses = PauseDetector(clock)
+        self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
         self._resumed_at = -inf
 
     # Events from the host.
@@ -234,7 +241,7 @@ class RouterCore:
         self._heard_peer_ids.add(sender_id)
         self._dispatch_messages(sender_id, messages)
         if messages and type(tick_time := messages[-1]) is TickTime:
-            self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._read_at, now)
+            self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now)
             self._ticks.record_frame(sender_id, tick_time, messages)
         self._send_messages()
 
@@ -265,12 +272,12 @@ class RouterCore:
         tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
         self._detect_pause(now, is_timer=True)
         if not tick_seconds:
-            self._check_timeouts(self._checked_at)
+            self._check_timeouts(self._pauses.checked_at)
             self._send_messages()
-        elif now < self._checked_at + tick_seconds:
+        elif now < self._pauses.checked_at + tick_seconds:
             self.journal.apply_followed_entries()
             if now >= self._next_stream_check_at - tick_seconds / 2:
-                self._check_streams(self._checked_at, now)
+                self._check_streams(self._pauses.checked_at, now)
                 self._deliver_local_messages()
 
     def compute_timer_delay(self) -> float:
@@ -282,18 +289,19 @@ class RouterCore:
 
     def _check_timeouts(self, workers_read_at: float) -> None:
         """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
-        read_at, now = self._checked_at, self._clock.monotonic()
-        self._read_at, self._checked_at = read_at, now
+        pauses, now = self._pauses, self._clock.monotonic()
+        pauses.record_check(now)
+        read_at = pauses.read_at
         self._congestion.check_timeouts(now)
-        lag_seconds = now - read_at - self._get_timer_interval()
+        lag_seconds = pauses.check_interval_seconds - self._get_timer_interval()
         self._shedder.record_timer_lag(lag_seconds)
         self._congestion.record_timer_lag(lag_seconds, now)
-        if now - read_at > STALL_SECONDS:
+        if pauses.has_stalled:
             self._registry.handle_stall(now)
             for stream in self._streams.values():
                 stream.handle_stall(now)
         expects_peers = bool(self._streams or self._sessions.leases)
-        if self._sessions.health.check_timeouts(read_at, now, expects_peers=expects_peers):
+        if self._sessions.health.check_timeouts(now, expects_peers=expects_peers):
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
         self._reachability.check_timeouts(read_at, now)
@@ -304,6 +312,8 @@ class RouterCore:
             self._publish_load()
         self._registry.is_in_minority = self._is_in_minority()
         self._registry.check_timeouts(workers_read_at, now)
+        if pauses.has_paused_long:
+            self._reader_registry.handle_long_pause(pauses.check_interval_seconds, now)
         self._reader_registry.check_timeouts(now)
         for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
             stream.advance_handoff(now)
@@ -449,7 +459,7 @@ class RouterCore:
         self._registry.parse_reports()
         self._deliver_local_messages()
         if tick_seconds:
-            if now + tick_seconds / 2 >= self._checked_at + self._get_timer_interval():
+            if now + tick_seconds / 2 >= self._pauses.checked_at + self._get_timer_interval():
                 self._check_timeouts(now)
             receiver_ids = self._outbox.find_receivers(RelayRuns)
             for process_id in self._relay_receiver_ids - receiver_ids:

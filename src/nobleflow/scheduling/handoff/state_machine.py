@@ -15,6 +15,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import (
     LEASE_TIMEOUT_SECONDS,
+    MAX_SEARCH_STEP_SECONDS,
     RENEWAL_INTERVAL_SECONDS,
     REPLACEMENT_TIMEOUT_SECONDS,
     UNDELAYED_SEARCH_SECONDS,
@@ -51,7 +52,6 @@ _MAX_TIMEOUT_EXTENSION_SECONDS = 2.0
 """After a reader's absence, the worker or the search gets at least that absence or this to answer."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
-_MAX_COUNTED_INTERVAL_SECONDS = 0.25
 _READER_CHANGE_SECONDS = 1.0
 """How long a stream without a token keeps its candidates after a router has detached its reader."""
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
@@ -644,7 +644,7 @@ class Handoff:
         is_waiting = self._candidates.awaits_permit or any(job.is_preparing for job in self._candidates.jobs)
         if self._counted_at is not None and not is_waiting:
             timeout_factor = self._context.outbox.timeout_factor
-            self._search_seconds += min(now - self._counted_at, _MAX_COUNTED_INTERVAL_SECONDS) / timeout_factor
+            self._search_seconds += min(now - self._counted_at, MAX_SEARCH_STEP_SECONDS) / timeout_factor
         self._counted_at = now
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
             return None

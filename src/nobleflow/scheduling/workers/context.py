@@ -27,7 +27,7 @@ class SessionContext:
     leases: LeaseTable[Job]
     histories: HistoryTable
     ingress: "Ingress[WorkerSession, Job]"
-    health: OwnHealth = field(default_factory=OwnHealth)
+    health: OwnHealth
     run_history: RunHistory = field(default_factory=RunHistory)
     token_hold_seconds: float = 0.0
     initial_hold_seconds: float = 0.0

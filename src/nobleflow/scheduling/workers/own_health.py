@@ -2,7 +2,8 @@
 
 from math import inf
 
-from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, STALL_SECONDS
+from nobleflow.protocol.pauses import PauseDetector
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS
 
 _ISOLATION_SECONDS = LEASE_TIMEOUT_SECONDS / 2
 """A process with streams or jobs hears a peer with each renewal, and must suspect itself before a lease expires."""
@@ -11,21 +12,19 @@ _RECOVERY_SECONDS = 1.5
 
 
 class OwnHealth:
-    def __init__(self) -> None:
+    def __init__(self, pauses: PauseDetector) -> None:
+        self._pauses = pauses
         self.peer_heard_at = inf
-        self._checked_at = inf
         self._suspect_until = -inf
 
     def is_suspect(self, now: float) -> bool:
-        """After a pause, input can be read before the timer runs, so the pause is also detected here."""
-        return now < self._suspect_until or now - self._checked_at > STALL_SECONDS
+        return now < self._suspect_until or self._pauses.is_check_overdue(now)
 
-    def check_timeouts(self, read_at: float, now: float, *, expects_peers: bool) -> bool:
+    def check_timeouts(self, now: float, *, expects_peers: bool) -> bool:
         """Return whether this process has just become suspect."""
-        self._checked_at = now
         if not expects_peers:
             self.peer_heard_at = now
-        if now - read_at <= STALL_SECONDS and read_at - self.peer_heard_at <= _ISOLATION_SECONDS:
+        if not self._pauses.has_stalled and self._pauses.read_at - self.peer_heard_at <= _ISOLATION_SECONDS:
             return False
         was_suspect = now < self._suspect_until
         self._suspect_until = now + _RECOVERY_SECONDS

@@ -13,7 +13,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import LedgerPort
-from nobleflow.protocol.timeouts import KEEPALIVE_CHECK_SECONDS, LONG_PAUSE_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import KEEPALIVE_CHECK_SECONDS, START_TIMEOUT_SECONDS
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
@@ -65,7 +65,6 @@ class ReaderRegistry:
         self.shares = self._context.shares
         self.queries = QueryTable(self._context, ledger, random)
         self._next_silence_check_at = 0.0
-        self._checked_at = clock.monotonic()
         self._cut_link_ids: set[ProcessId] = set()
 
     def create_reader(self, wallet_id: str | None, next_offset: int, sink: StreamSink) -> Reader:
@@ -118,9 +117,6 @@ class ReaderRegistry:
             reader.subscribe(now)
 
     def check_timeouts(self, now: float) -> None:
-        if now - self._checked_at > LONG_PAUSE_SECONDS:
-            self._extend_deadlines(now - self._checked_at, now)
-        self._checked_at = now
         self._repeat_lost_searches(now)
         for reader in self.leases.check_timeouts(now):
             reader.renew_lease(now)
@@ -133,7 +129,7 @@ class ReaderRegistry:
                 reader.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
         self.queries.check_timeouts(now)
 
-    def _extend_deadlines(self, pause_seconds: float, now: float) -> None:
+    def handle_long_pause(self, pause_seconds: float, now: float) -> None:
         """A new leader may have charged a caller while this process was paused, so its reader needs more time."""
         for reader in self._context.start_deadlines:
             self._context.start_deadlines[reader] += pause_seconds

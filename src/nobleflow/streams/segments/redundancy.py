@@ -10,10 +10,10 @@ from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.protocol.timeouts import MAX_REDUNDANCY_STEP_SECONDS
 from nobleflow.streams.segments.followers import select_replacement
 
 REVIEW_INTERVAL_SECONDS = 0.25
-_MAX_COUNTED_SECONDS = 0.5
 REPLACE_AFTER_SECONDS = 5.0
 """Longer than a routine restart."""
 VACATE_AFTER_SECONDS = 30.0
@@ -51,12 +51,12 @@ class RedundancyController:
         if (elapsed_seconds := now - self._reviewed_at) < REVIEW_INTERVAL_SECONDS:
             return
         self._reviewed_at = now
-        self._running_seconds += min(elapsed_seconds, _MAX_COUNTED_SECONDS) / timeout_factor
+        self._running_seconds += min(elapsed_seconds, MAX_REDUNDANCY_STEP_SECONDS) / timeout_factor
         self._update_health()
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
                 self._check_open_segment(segment_id, retained_ids, is_draining)
-        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS + _MAX_COUNTED_SECONDS:
+        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS + MAX_REDUNDANCY_STEP_SECONDS:
             self._redundant_ids.clear()
         closed_ids = set(self._journal.list_closed_segments())
         self._redundant_ids &= closed_ids

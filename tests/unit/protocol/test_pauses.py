@@ -2,7 +2,7 @@
 
 import pytest
 
-from nobleflow.router.core.pauses import Pause, PauseDetector
+from nobleflow.protocol.pauses import Pause, PauseDetector, RunningClock
 
 
 class FakeClock:
@@ -51,3 +51,27 @@ def test_many_short_steps_without_a_timer_make_the_loop_late_but_are_never_a_lon
 
 def test_timers_that_are_on_time_are_no_pause():
     assert detect_pauses(*[(0.04, 0, False), (0.04, 0, True)] * 30) == [None] * 60
+
+
+@pytest.mark.parametrize(
+    ("seconds", "expects_stall", "expects_long_pause"), [(0.49, False, False), (0.51, True, False), (1.01, True, True)]
+)
+def test_stall_is_visible_before_and_after_the_check_that_ends_it(seconds, expects_stall, expects_long_pause):
+    detector = PauseDetector(FakeClock())
+    assert (detector.is_check_overdue(seconds), detector.has_stalled) == (expects_stall, False)
+
+    detector.record_check(seconds)
+
+    assert not detector.is_check_overdue(seconds)
+    assert (detector.read_at, detector.has_stalled, detector.has_paused_long) == (0, expects_stall, expects_long_pause)
+
+
+def test_running_clock_leaves_out_stalls_and_dates_the_end_of_an_absence():
+    clock = FakeClock()
+    running_clock = RunningClock(clock)
+
+    for seconds in (0.05, 3.1, 2.9):
+        clock.now += seconds
+        running_clock.advance_time()
+
+    assert (running_clock.now, running_clock.stall_ended_at) == pytest.approx((0.25, 0.15))
