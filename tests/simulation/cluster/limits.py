@@ -25,24 +25,33 @@ def generate_mixed_tokens(request, prefix_token_ids, nonce, token_count):
 _ALTERNATIVES = [
     # From this many readers on, a process is in the batched mode.
     [
-        {"router.core_load._IDLE_STREAM_COUNT": -1, "router.core_load._BUSY_STREAM_COUNT": 0},
-        {"router.core_load._IDLE_STREAM_COUNT": 0, "router.core_load._BUSY_STREAM_COUNT": 3},
+        {"router.core.load._IDLE_STREAM_COUNT": -1, "router.core.load._BUSY_STREAM_COUNT": 0},
+        {"router.core.load._IDLE_STREAM_COUNT": 0, "router.core.load._BUSY_STREAM_COUNT": 3},
     ],
-    [{"streams.segments._MAX_ENTRY_BYTES": 1}, {"streams.segments._MAX_ENTRY_BYTES": 200}],
-    [{"streams.subscriptions._BACKLOG_TOKENS": 3}, {"streams.subscriptions._BACKLOG_TOKENS": 16}],
-    [{"streams.ended_streams._CACHED_STREAM_COUNT": 1}],
-    [{"journal.leadership.MAX_APPEND_BYTES": 300}],
-    [{"journal.segment_log.RECENT_ENTRY_COUNT": 2}],
-    [{"journal.compaction.SNAPSHOT_INTERVAL_SECONDS": 0.3}, {"journal.compaction.SNAPSHOT_INTERVAL_SECONDS": 2.0}],
-    [{"journal.snapshot_transfer.MAX_REPLY_BYTES": 2000}],
-    [{"journal.replica_set.MAX_EAGER_APPLY_COUNT": 1}],
-    [{"journal.anti_entropy.MAX_REQUESTED_ITEMS": 2}],
-    [{"journal.write_ahead_log.MAX_FILE_AGE_SECONDS": 2.0}],
+    [{"streams.segments.table._MAX_ENTRY_BYTES": 1}, {"streams.segments.table._MAX_ENTRY_BYTES": 200}],
+    [{"streams.leader.subscriptions._BACKLOG_TOKENS": 3}, {"streams.leader.subscriptions._BACKLOG_TOKENS": 16}],
+    [{"streams.readers.ended_streams._CACHED_STREAM_COUNT": 1}],
+    [{"journal.consensus.leadership.MAX_APPEND_BYTES": 300}],
+    [{"journal.consensus.segment_log.RECENT_ENTRY_COUNT": 2}],
     [
-        {"streams.redundancy.REPLACE_AFTER_SECONDS": 0.25, "streams.redundancy.VACATE_AFTER_SECONDS": 0.5},
-        {"streams.redundancy.REPLACE_AFTER_SECONDS": 1.0, "streams.redundancy.CANDIDATE_AFTER_SECONDS": 0},
+        {"journal.consensus.compaction.SNAPSHOT_INTERVAL_SECONDS": 0.3},
+        {"journal.consensus.compaction.SNAPSHOT_INTERVAL_SECONDS": 2.0},
     ],
-    [{"journal.scrubber.PASS_INTERVAL_SECONDS": 1.0}],
+    [{"journal.consensus.snapshot_transfer.MAX_REPLY_BYTES": 2000}],
+    [{"journal.consensus.replica_set.MAX_EAGER_APPLY_COUNT": 1}],
+    [{"journal.archive.anti_entropy.MAX_REQUESTED_ITEMS": 2}],
+    [{"journal.storage.write_ahead_log.MAX_FILE_AGE_SECONDS": 2.0}],
+    [
+        {
+            "streams.segments.redundancy.REPLACE_AFTER_SECONDS": 0.25,
+            "streams.segments.redundancy.VACATE_AFTER_SECONDS": 0.5,
+        },
+        {
+            "streams.segments.redundancy.REPLACE_AFTER_SECONDS": 1.0,
+            "streams.segments.redundancy.CANDIDATE_AFTER_SECONDS": 0,
+        },
+    ],
+    [{"journal.archive.scrubber.PASS_INTERVAL_SECONDS": 1.0}],
     [{"worker.job.MAX_RUN_TOKENS": 2}],
     # Regions of the arenas grow, move and are reused.
     [
