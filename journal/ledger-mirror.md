@@ -72,10 +72,63 @@ stale row shows before the commit. The right file is the newer of those whose co
 SQLite cannot commit two WAL databases atomically. So the first file stores the transaction's statements, and a restart repeats them in the second.
 Otherwise every crash between the two commits would cost a rewrite of the whole file.
 
+## Two faults
+The sweep damages one page at a time, and we took "the repair is right" from it. An independent tester (a model) damaged both copies in
+different rows, and both repairs then destroyed intact data ([pages-3](bugs/pages-3-repair-discards-readable-rows.md),
+[pages-4](bugs/pages-4-repair-discards-newer-commits.md)). Each had trusted the copy that raised no error. Now a repair needs evidence that its source is
+complete, and otherwise changes nothing. On SQLite that evidence is a third file with the number of commits.
+
 The two databases share the error, the record of suspects and the daily comparison, but not the repair: one selects rows, and the other files.
 
 ## Results
-`python -m benchmarks.page_faults.sweep` damages each page in turn, and compares all answers with an intact copy's.
+`python -m benchmarks.page_faults.sweep` damages each page of a ledger of 90 accounts in turn, on PostgreSQL 18 and SQLite 3.40. Each fault has two trials, in one of
+which new rows and a vacuum come first. An error is one that five attempts did not end. The remaining trials had no effect, or were repaired.
+
+| Pages | Fault | 0.4.0: trials | Wrong answers | Errors | Two copies: trials | Wrong answers | Errors | Repairs |
+|---|---|---|---|---|---|---|---|---|
+| Tables, indexes, maps, sequences | Zeroed | 204 | **37** | 81 | 404 | 0 | 0 | 241 |
+| | Stale | 116 | **37** | 4 | 232 | 0 | 0 | 93 |
+| | Flipped bit | 204 | 0 | 120 | 404 | 0 | 0 | 253 |
+| `pg_xact` | Zeroed | 12 | **8** | 2 | 12 | 0 | 12 | |
+| | Stale | 22 | **16** | 2 | 22 | 0 | 22 | |
+| | Flipped bit | 16 | **12** | 2 | 16 | 0 | 16 | |
+| Catalogs | All three | Not run | | | 708 | 0 | 451 | |
+| SQLite's files | Zeroed | 84 | 0 | 82 | 174 | 0 | 0 | 172 |
+| | Stale | 42 | **33** | 7 | 88 | 0 | 0 | 88 |
+| | Flipped bit | 84 | **33** | 33 | 174 | 0 | 0 | 168 |
+| SQLite's WAL | All three | 468 | **468** | 0 | 1,006 | 0 | 0 | 858 |
+| **All** | | 1,252 | **644** | | 3,240 | **0** | | |
+
+The sweeps of `pg_xact` and the catalogs preceded the fixes for two faults. The prototype's sweep also met a stale index page that deadlocked a backend; this one did not.
 
 ## Cost
-Twice the disk space, and the prototype took 40 to 50% more CPU time.
+Everything ran on four cores of a 32-core machine, load generator included. Other work kept its load average between 20 and 78, so the times are noisy and
+probably too high.
+
+`python -m benchmarks.ledger_throughput DIRECTORY --wallets 1000000 --receipts 1000000 --seconds 15 --checkpoint --rates 8000` ran alternately on 09b65384,
+the commit before the mirror, and on f230dc67. The last three rounds skipped the benchmark's audits.
+
+| 8,000 operations/s | One copy | Two copies |
+|---|---|---|
+| Completed per second | 7,989, 8,032, 7,972, 7,976 | 8,007, **6,685**, 8,001, 7,988 |
+| p99, ms | 96, 211, 94, 95 | 311, **4,206**, 289, 225 |
+| The service's cores | 0.47, 0.51, 0.46, 0.50 | 0.60, 0.52, 0.50, 0.51 |
+| The primary's cores | 0.57, 0.69, 0.61, 0.64 | 1.47, 1.62, 1.15, 1.37 |
+| WAL, MB/s | 10.7, 15.7, 15.9, 15.9 | 21.6, 31.5, 26.6, 34.0 |
+| Completed of 24,000 offered, one run | 23,920 | 15,053 |
+
+**The second round fell behind the peak,** at a load average of 52. The prototype had suggested 40 to 50% more CPU in all, and we measured 54 to 99% more.
+A profile of 200 transactions explains it: loads and stores take 2.1 and 2.3 times as long, and the checks of `pg_xact` and the catalogs 0.14 ms of 20.
+So only fewer writes can help, as with one log row for each batch.
+
+| Other costs | Measured |
+|---|---|
+| SQLite, batches of 400 without the service, three alternating runs | 4,200 to 5,300 operations/s and 149 to 165 µs of CPU each, against 11,800 to 13,800 and 59 to 60 µs |
+| The same before the third sync, on a less busy machine | 7,000 to 7,100, against 16,400 to 17,400 |
+| Migration of 2.3 million receipts and 1 million wallets | 38 and 39 s; the prototype took 2.6 s per million rows |
+| Comparison of those tables | 28 and 32 s |
+| `ledger audit` of 1 million receipts and wallets | 24 s, against 3.5 s |
+| Repair of a partition of 2.3 million receipts, which blocks all writes | 84 s; the prototype took 7.7 s per million rows |
+
+By extrapolation, an hour of the peak takes 8 minutes to repair, and the daily comparison of a week takes 6 hours on one core. The repair reads each copy about
+seven times and sorts both. Replacing only the differing rows, after a comparison beside the writer, would be much shorter, and was not built.
