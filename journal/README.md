@@ -10,6 +10,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | Streams and routers | |
 |---|---|
 | [Segments and receipts](segments-and-receipts.md) | Short-lived logs for streams, and receipts instead of a directory |
+| [Cluster versions](cluster-versions.md) | Rolling upgrades that can turn back, with a version that travels on every link |
 | [Stream leadership](stream-leadership.md) | Level-triggered messages between a stream's roles, and one owner for its state |
 | [Admission](admission.md) | A slot before the reservation, fair shares between wallets, and streams without a reader |
 | [Slot acquisition](slot-acquisition.md) | One state machine that finds a slot for every purpose |

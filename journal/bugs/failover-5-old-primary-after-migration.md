@@ -28,7 +28,8 @@ in a row then cost 1.4 to 2.1 s each.
 
 What remains: an old node is still promoted if it is the only standby, or after a restart of all three, whose choice must
 match that of the old code. The ledger may then stop until that node is stopped or upgraded.
-Delaying the migration would need a service that runs on both schemas.
+Delaying the migration would need a service that runs on both schemas. From 0.5.0 on, [services do](../cluster-versions.md), and a node
+that is too old refuses to start. So this remains only for a node of 0.3.0 that is left running against the upgrade's checklist.
 
 ## Test
 

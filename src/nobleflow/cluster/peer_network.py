@@ -20,7 +20,7 @@ from nobleflow.network.link import Link, LinkOptions, connect_link, serve_links
 from nobleflow.protocol.identifiers import ProcessId
 
 PEER_SERVICE = "peer/5"
-"""Changing it rules out a rolling upgrade. router/runtime/peer_frames.py lists what a release may add instead."""
+"""Changing it rules out a rolling upgrade. docs/versions.md says what a release may change instead."""
 IDLE_TIMEOUT_SECONDS = 10.0
 KEPT_LINK_COUNT = 128
 """Handshakes would delay a takeover, which needs most peers at once. See journal/failover-under-load.md."""

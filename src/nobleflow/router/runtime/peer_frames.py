@@ -2,7 +2,8 @@
 
 A release may add a type of message, a field with a default at the end of a message, or a value to an enumeration. A
 receiver ignores fields that it does not know, and drops a message that it cannot decode as if it had been lost. Any
-other change, such as that of a batch's binary layout, needs a new type of message.
+other change, such as that of a batch's binary layout, needs a new type of message. docs/versions.md says which of these
+must wait for the cluster version.
 """
 
 import logging

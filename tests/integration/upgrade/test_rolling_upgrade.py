@@ -1,0 +1,267 @@
+"""Upgrades one node at a time under load, turns back halfway, upgrades again and raises the cluster version."""
+
+import asyncio
+import itertools
+import re
+import signal
+import time
+import uuid
+from pathlib import Path
+
+import httpx2
+import msgspec
+import openai
+import pytest
+
+import nobleflow
+from nobleflow.api.operations import ClusterStatus
+from nobleflow.protocol.versions import VersionRange
+from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.openai_clients import MESSAGES, read_journal_text
+from tests.support.integration.operations import DEPLOY_DIRECTORY
+from tests.support.integration.proxies import run_proxy
+from tests.support.later_release import ADDED_RECORD_EVENT, build_later_source
+from tests.support.waiting import wait_until
+
+TOKEN_COUNT = 60
+TIMEOUT_SECONDS = 120
+
+
+@pytest.fixture
+def earlier_source():
+    """The entry for PYTHONPATH of the release that runs first. Once version 2 exists, this is the source of 0.5.0."""
+    return Path(nobleflow.__file__).parents[1]
+
+
+@pytest.fixture
+def later_source(tmp_path):
+    return build_later_source(tmp_path / "later-source")
+
+
+class SdkLoad:
+    """Unmodified OpenAI SDKs. Every error that a call raises fails the test."""
+
+    def __init__(self, sdk, model):
+        self.texts = {}
+        self.expects_lost_connections = False
+        self.max_stall_seconds = self.max_first_token_seconds = 0.0
+        self.chat_lock = asyncio.Lock()
+        """Held during a streaming chat call, which no unmodified SDK can continue after its router's crash."""
+        self._sdk, self._model, self._is_running = sdk, model, True
+        calls = [self._stream_chat, *[self._stream_response, self._create_completion] * 3]
+        self._call_counts = [0] * len(calls)
+        self._task = asyncio.gather(*itertools.starmap(self._repeat_call, enumerate(calls)))
+
+    async def wait_for_calls(self):
+        """Return once every caller has completed another call."""
+        counts = list(self._call_counts)
+        await wait_until(lambda: self._task.done() or all(map(int.__gt__, self._call_counts, counts)), TIMEOUT_SECONDS)
+        assert not self._task.done(), self._task.result()
+
+    async def stop(self):
+        self._is_running = False
+        await self._task
+
+    async def _repeat_call(self, index, call):
+        while self._is_running:
+            receipt, text = await call({"model": self._model, "extra_headers": {"Idempotency-Key": uuid.uuid4().hex}})
+            self.texts[receipt] = text
+            self._call_counts[index] += 1
+
+    async def _create_completion(self, options):
+        completion = await self._sdk.chat.completions.create(messages=MESSAGES, max_tokens=TOKEN_COUNT, **options)
+        return completion.id, completion.choices[0].message.content
+
+    async def _stream_chat(self, options):
+        async with self.chat_lock:
+            text, times = "", [time.monotonic()]
+            create = self._sdk.chat.completions.create
+            async for chunk in await create(messages=MESSAGES, max_tokens=TOKEN_COUNT, stream=True, **options):
+                text += self._record_text(chunk.choices[0].delta.content or "", times)
+            return chunk.id, text
+
+    async def _stream_response(self, options):
+        """After a lost connection it continues with `starting_after`, as the SDK's manual describes."""
+        receipt, cursor, text, times = None, -1, "", [time.monotonic()]
+        responses = self._sdk.responses
+        while True:
+            if receipt is None:
+                events = await responses.create(input=MESSAGES, max_output_tokens=TOKEN_COUNT, stream=True, **options)
+            else:
+                events = await responses.retrieve(receipt, stream=True, starting_after=cursor)
+            try:
+                async for event in events:
+                    receipt, cursor = receipt or event.response.id, event.sequence_number
+                    text += self._record_text(getattr(event, "delta", ""), times)
+                return receipt, text
+            except (httpx2.TransportError, openai.APIConnectionError):
+                if not self.expects_lost_connections:
+                    raise
+
+    def _record_text(self, text, times):
+        if text:
+            times.append(time.monotonic())
+            self.max_first_token_seconds = max(self.max_first_token_seconds, times[1] - times[0])
+            if len(times) > 2:
+                self.max_stall_seconds = max(self.max_stall_seconds, times[-1] - times[-2])
+        return text
+
+
+def build_haproxy_config(port, routers):
+    """Return deploy/haproxy.cfg without TLS, and without the backend of the workers."""
+    config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200").partition("backend workers\n")[0]
+    config = re.sub(r" check-ssl| ssl verify .*|(?m:^ *(use_backend|server) .*)", "", config)
+    config = re.sub(r":443 ssl .* http/1.1", f"127.0.0.1:{port}", config)
+    return config + "".join(f"    server {router.node_id} {router.address}\n" for router in routers)
+
+
+async def start_release(cluster, node, source, **options):
+    command = node.command[2:] if node.command[0] == "env" else node.command
+    node.command = ["env", f"PYTHONPATH={source}", *command]
+    await cluster.restart(node, **options)
+
+
+async def stop_node(node):
+    node.send_signal(signal.SIGTERM)
+    await node.wait_for_exit()
+
+
+async def wait_for_health(cluster):
+    """As the runbook says: until `status` and `ledger status` exit with 0."""
+    await cluster.wait_until_ready(timeout_seconds=TIMEOUT_SECONDS)
+    headers = {"Authorization": f"Bearer {cluster.admin_token}"}
+    async with httpx2.AsyncClient(headers=headers, timeout=TIMEOUT_SECONDS, trust_env=False) as client:
+
+        async def is_healthy():
+            response = await client.get(f"{cluster.router_urls[0]}/admin/status")
+            return msgspec.json.decode(response.content, type=ClusterStatus).is_healthy()
+
+        await wait_until(is_healthy, TIMEOUT_SECONDS, interval_seconds=0.2)
+
+
+async def finalize_upgrade(cluster, expected_code=0):
+    options = ["--force", "--data-dir", cluster.config.directory]
+    return await run_command("upgrade", "finalize", *options, expected_code=expected_code)
+
+
+def has_added_records(router):
+    return ADDED_RECORD_EVENT in router.log_file.read_text()
+
+
+def read_files(directory):
+    return {path: (path.stat().st_mtime_ns, path.is_file() and path.read_bytes()) for path in directory.rglob("*")}
+
+
+@pytest.mark.timeout(1200)
+async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
+    start_probe, earlier_source, later_source, tmp_path, allocate_port, record_property, monkeypatch
+):
+    monkeypatch.setattr("nobleflow.protocol.versions.SUPPORTED_VERSIONS", VersionRange(1, 2))  # For the final audit.
+    probe = await start_probe(
+        ledger="postgres", worker_count=3, worker_options={"slots": 12, "decode_tokens_per_second": 40}
+    )
+    cluster, port = probe.cluster, allocate_port()
+    routers, ledger_nodes = cluster.routers, cluster.ledger_nodes
+    (tmp_path / "haproxy.cfg").write_text(build_haproxy_config(port, routers))
+
+    async def replace_releases(nodes, source):
+        for node in nodes:
+            await stop_node(node)
+            await start_release(cluster, node, source)
+            await wait_for_health(cluster)
+            await load.wait_for_calls()
+
+    async def find_primary():
+        roles = await asyncio.gather(*map(cluster.get_ledger_role, ledger_nodes))
+        return ledger_nodes[roles.index("primary")] if "primary" in roles else None
+
+    sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=probe.wallet.api_key, max_retries=8)
+    async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"), sdk:
+        load = SdkLoad(sdk, cluster.model)
+        try:
+            await load.wait_for_calls()
+            # The primary is last, so an upgraded node is promoted and expands the schema.
+            primary = await wait_until(find_primary, TIMEOUT_SECONDS)
+            standbys = [node for node in ledger_nodes if node is not primary]
+            await replace_releases([*standbys, primary, *routers[:2]], later_source)
+            assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr
+
+            async with load.chat_lock:
+                load.expects_lost_connections = True
+                await start_release(cluster, routers[1], earlier_source)  # With SIGKILL.
+            await wait_for_health(cluster)
+            await load.wait_for_calls()
+            load.expects_lost_connections = False
+            await replace_releases([routers[0], *ledger_nodes], earlier_source)
+
+            await replace_releases([*routers, *ledger_nodes[:2]], later_source)
+            status = await run_json_command(cluster, "status")
+            ranges = [node["versions"] for node in status["routers"] + status["ledger_nodes"]]
+            assert (status["cluster_version"], ranges) == (1, [[1, 2]] * 5 + [[1, 1]])
+            assert ledger_nodes[2].address in (await finalize_upgrade(cluster, expected_code=1)).stderr
+            await replace_releases(ledger_nodes[2:], later_source)
+            assert not any(map(has_added_records, routers))
+
+            await finalize_upgrade(cluster)
+            await wait_until(lambda: all(map(has_added_records, routers)), TIMEOUT_SECONDS)
+            await load.wait_for_calls()
+        finally:
+            await load.stop()
+
+    for name in ("max_stall_seconds", "max_first_token_seconds"):
+        record_property(name, getattr(load, name))
+        print(f"{name}={getattr(load, name):.2f} in {len(load.texts)} calls")
+    await probe.verify_balance(TOKEN_COUNT * len(load.texts))
+    for receipt, text in load.texts.items():
+        assert text == await read_journal_text(probe, receipt)
+
+    await stop_node(ledger_nodes[0])
+    await start_release(cluster, ledger_nodes[0], earlier_source)
+    assert await ledger_nodes[0].wait_for_exit() == 2
+    assert "cluster_version=2" in ledger_nodes[0].read_log()
+    await cluster.restart(ledger_nodes[0], disk="empty")
+
+    async def has_service_refused():
+        await probe.get_document("/admin/status?ledger_nodes=true", token=cluster.admin_token)
+        return "has cluster_version=2" in ledger_nodes[0].read_log()
+
+    await wait_until(has_service_refused, TIMEOUT_SECONDS)
+    await probe.verify_balance(TOKEN_COUNT * len(load.texts))
+    await cluster.kill(ledger_nodes[:1])
+    ledger_nodes[0].pop_unplanned_exits()
+
+
+async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(
+    start_cluster, earlier_source, later_source
+):
+    cluster = await start_cluster()
+    routers, (ledger,) = cluster.routers, cluster.ledger_nodes
+    for node in (ledger, *routers):
+        await start_release(cluster, node, later_source)
+        await cluster.wait_until_ready(timeout_seconds=TIMEOUT_SECONDS)
+        await cluster.save_snapshot(node)
+    await wait_for_health(cluster)
+    await cluster.kill([routers[2]])
+    assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr, "it may return as 0.5.0"
+    await cluster.restart(routers[2])
+    await wait_for_health(cluster)
+    await finalize_upgrade(cluster)
+
+    await cluster.kill([ledger, routers[2]])
+    for disk in ("intact", "snapshot", "empty"):
+        files = read_files(routers[2].data_directory)
+        await start_release(cluster, routers[2], earlier_source, disk=disk)
+        assert await routers[2].wait_for_exit() == 2
+        assert "cluster_version=2, but this release supports versions 1-1" in routers[2].read_log()
+        assert disk != "intact" or read_files(routers[2].data_directory) == files
+        routers[2].pop_unplanned_exits()
+
+    await cluster.kill(routers)
+    await cluster.restart(ledger, disk="snapshot")
+    await cluster.restart(routers[0])
+    await wait_until(lambda: "ledger service selected" in routers[0].read_log(), TIMEOUT_SECONDS)
+    await cluster.kill([ledger, routers[0]])
+    await start_release(cluster, ledger, earlier_source)
+    assert await ledger.wait_for_exit() == 2
+    assert "the ledger has cluster_version=2" in ledger.read_log()
+    ledger.pop_unplanned_exits()
