@@ -6,7 +6,7 @@ import pytest
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.worker import MAX_SLOTS
-from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS
+from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster

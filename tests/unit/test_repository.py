@@ -14,7 +14,8 @@ IO_MODULES = {"asyncio", "os", "socket", "ssl", "subprocess", "threading", "time
 STATE_MACHINE_MODULES = [
     *(f"streams/leader/{name}" for name in ("stream_leader", "subscriptions", "writer", "view")),
     "streams/billing/caller",
-    *(f"scheduling/handoff/{name}" for name in ("state_machine", "candidates", "standby", "attempts", "job_proxy")),
+    *(f"scheduling/handoff/{name}" for name in ("state_machine", "candidates", "standby", "job_proxy")),
+    "scheduling/trust/attempts",
     *(f"scheduling/slots/{name}" for name in ("allocator", "directory", "pool")),
 ]
 DOCUMENT_PATTERNS = ["*.md", "*/*.md", "benchmarks/*/*.md", "clients/*/*.md", "examples/*/*.md", "src/**/*.md"]

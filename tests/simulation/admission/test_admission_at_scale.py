@@ -29,7 +29,7 @@ from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
-from nobleflow.scheduling.workers.history import WorkerHistory
+from nobleflow.scheduling.trust.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.worker_state import WorkerState
 from tests.simulation.cluster.events import EventQueue

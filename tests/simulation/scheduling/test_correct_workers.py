@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import Hello
-from nobleflow.scheduling.workers.history import WorkerHistory
+from nobleflow.scheduling.trust.history import WorkerHistory
 from tests.simulation.cluster.attrition import drain_router
 from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import SimulatedCluster

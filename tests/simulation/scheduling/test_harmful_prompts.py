@@ -3,7 +3,7 @@
 import pytest
 
 from nobleflow.protocol.worker import Hello, Refused
-from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS
+from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.billing_scenarios import OTHER_WALLET_ID
 from tests.support.simulation.worker_scenarios import (

@@ -3,8 +3,8 @@
 from random import Random
 from unittest.mock import Mock
 
+from nobleflow.scheduling.trust.history import WorkerHistory
 from nobleflow.scheduling.workers import unserved_models as guests
-from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.unserved_models import UnservedModelWorkers
 
 WORKER_ID = "worker"

@@ -40,7 +40,7 @@ from nobleflow.router.admin.segment_inventory import Inventory, InventoryFaults,
 from nobleflow.router.admin.segment_routes import SegmentAdminApi
 from nobleflow.router.admin.version_routes import VersionAdminApi
 from nobleflow.router.admin.worker_list import build_worker_page
-from nobleflow.scheduling.workers.history import HistoryTable
+from nobleflow.scheduling.trust.history import HistoryTable
 
 STATUS_CACHE_SECONDS = 0.1
 WORKER_PAGE_SIZE = 5000

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 from nobleflow.api.operations import QuarantineStatus, WorkerConnectionStatus, WorkerPage, WorkerStatus
 from nobleflow.protocol.ledger import WorkerAccount
 from nobleflow.router.admin.peer_calls import Answer, ConnectedWorkers, ListWorkers
-from nobleflow.scheduling.workers.history import WorkerHistory
+from nobleflow.scheduling.trust.history import WorkerHistory
 from nobleflow.scheduling.workers.session import WorkerSession
 
 

@@ -48,10 +48,12 @@ from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.scheduling.trust.backend_crash_limiter import BackendCrashLimiter
+from nobleflow.scheduling.trust.history import HistoryTable
+from nobleflow.scheduling.trust.penalties import Penalties
 from nobleflow.scheduling.workers.context import SessionContext
-from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.own_health import OwnHealth
-from nobleflow.scheduling.workers.prompt_permits import PermitMessage
+from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator, PermitMessage
 from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS, rebalance_workers
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -151,6 +153,8 @@ class RouterCore:
             clock, outbox, self._reachability, ledger, random, info.boot_id, self._ticks.request_replay
         )
         self.histories = histories = HistoryTable(outbox, membership)
+        penalties = Penalties(histories, BackendCrashLimiter(membership))
+        self._permits = PermitCoordinator(outbox, membership, penalties.crash_limiter)
         self._pauses = PauseDetector(clock)
         self._sessions = SessionContext(
             config,
@@ -158,6 +162,8 @@ class RouterCore:
             outbox,
             LeaseTable(outbox, RenewJobGroup, info.boot_id),
             histories,
+            penalties,
+            self._permits,
             Ingress(random),
             OwnHealth(self._pauses),
         )
@@ -167,7 +173,7 @@ class RouterCore:
         directory, slots = self._registry.directory, self._registry.slots
         self._acquirer = SlotAcquirer(slots, directory, outbox, random)
         self._holds = SlotHolds(self._acquirer, directory, outbox)
-        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, histories)
+        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, penalties, self._permits)
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         vocabulary_table = VocabularyTable()
         self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
@@ -321,7 +327,7 @@ class RouterCore:
         self._acquirer.check_timeouts(read_at, now)
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
-        self.histories.permits.expire_leases(read_at, now)
+        self._permits.expire_leases(read_at, now)
         if now >= self._next_stream_check_at:
             self._check_streams(read_at, now)
         if self._drain:
@@ -571,7 +577,7 @@ class RouterCore:
             elif message_type in _VOCABULARY_TYPES:
                 self._vocabularies.receive_message(sender_id, message)
             elif message_type in _PERMIT_TYPES:
-                has_changed = self.histories.permits.receive_message(sender_id, message, now)
+                has_changed = self._permits.receive_message(sender_id, message, now)
                 if has_changed and (stream := self._streams.get(message.receipt)):
                     stream.advance_handoff(now)
             elif message_type is ForwardedBatch:

@@ -10,15 +10,15 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.worker import is_long_request
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.handoff.attempts import FailedAttempts
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer, SlotSeeker
 from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import EXHAUSTION_SECONDS
-from nobleflow.scheduling.workers.history import HistoryTable
-from nobleflow.scheduling.workers.prompt_permits import PromptPermit, RequestPermit
+from nobleflow.scheduling.trust.attempts import FailedAttempts
+from nobleflow.scheduling.trust.penalties import Penalties
+from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator, PromptPermit, RequestPermit
 
 MIN_GAIN_SECONDS = 0.03
 _MAX_DEMAND_FAILURES = 3
@@ -34,7 +34,8 @@ class HandoffContext:
     allocator: SlotAllocator
     acquirer: SlotAcquirer
     directory: PoolDirectory
-    histories: HistoryTable
+    penalties: Penalties
+    permits: PermitCoordinator
     grants: GrantTable = field(default_factory=GrantTable)
 
 
@@ -79,7 +80,7 @@ class Candidates:
         if not stream.assignments and is_long_request(stream.request.generation_request):
             request_bytes = len(stream.request.generation_request)
             request = RequestPermit(stream.receipt, stream.request.wallet_id, self.pool_key, request_bytes, 1)
-            self._permit = PromptPermit(context.histories.permits, request)
+            self._permit = PromptPermit(context.permits, request)
 
     @property
     def may_prepare(self) -> bool:
@@ -157,7 +158,7 @@ class Candidates:
         elif refusal != "preempted":
             self.attempts.record_failure(job.worker_id)
         if job.condition == "invalid" and refusal is None:
-            self._context.histories.start_quarantine(job.worker_id, "impossible_context", now)
+            self._context.penalties.record_false_report(job.worker_id, "impossible_context", now)
         elif cause := {"lost": "disconnected", "healthy": "no_progress"}.get(job.condition):
             job.report_timeout(cause, now)
 

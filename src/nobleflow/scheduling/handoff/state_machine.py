@@ -21,7 +21,6 @@ from nobleflow.protocol.timeouts import (
     UNDELAYED_SEARCH_SECONDS,
 )
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
-from nobleflow.scheduling.handoff.attempts import EMPTY_OUTPUT_VIOLATIONS, is_request_at_fault
 from nobleflow.scheduling.handoff.candidates import Candidates, HandoffContext, SlotQuery
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.handoff.pool_size import PoolSizeBound
@@ -29,6 +28,7 @@ from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, PromotionRule, Rule, State
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
 from nobleflow.scheduling.slots.acquisition import SlotSeeker
+from nobleflow.scheduling.trust.verdicts import SearchStage, decide_verdict, needs_more_workers
 
 logger = logging.getLogger(__name__)
 
@@ -173,11 +173,9 @@ class Handoff:
         primary, attempts = self._primary, self._candidates.attempts
         assert primary is not None
         self._record_new_tokens(now)  # The tokens before the violation must not count as progress after it.
-        if violation in EMPTY_OUTPUT_VIOLATIONS:
-            attempts.record_suspect(primary.worker_id, violation, is_proven=primary.is_proven)
-        else:
-            self._context.histories.start_quarantine(primary.worker_id, violation, now)
-        attempts.record_failure(primary.worker_id)
+        self._context.penalties.record_invalid_output(
+            attempts, primary.worker_id, violation, now, is_proven=primary.is_proven
+        )
         primary.mark_failure_recorded()
         primary.set_condition("invalid", now)
 
@@ -189,19 +187,15 @@ class Handoff:
         self._primary.set_condition("invalid", now)
 
     def handle_committed_end(self, now: float, *, is_completed: bool = False) -> None:
-        attempts = self._candidates.attempts
+        attempts, penalties, stream = self._candidates.attempts, self._context.penalties, self._stream
         if attempts.suspects:
             self._record_new_tokens(now)  # A short answer can end before the next periodic check.
         self._candidates.stop_all(now)
-        if attempts.harmed_worker_ids and (attempts.is_harm_confirmed or not self._stream.next_offset):
-            crash_limiter = self._context.histories.crash_limiter
-            crash_limiter.record_request(self._stream.request, list(attempts.harmed_worker_ids), now)
+        penalties.record_ended_request(attempts, stream.request, stream.next_offset, now)
         if primary := self._primary:
             primary.send_stop(is_completed=is_completed and primary.has_written and primary.condition != "invalid")
-            suspects = attempts.suspects
-            if primary.has_written and primary.worker_id not in suspects:
-                for worker_id, cause in suspects.items():
-                    self._context.histories.record_suspicion(worker_id, self._stream.request.wallet_id, cause, now)
+            if primary.has_written:
+                penalties.record_last_writer(attempts, primary.worker_id, stream.request.wallet_id, now)
         self._last_writer, self._primary = primary, None
 
     def report_payment(self, amount: int) -> None:
@@ -382,7 +376,9 @@ class Handoff:
         candidates.check_jobs(now, decodes_early=decodes_early)
         if not self._awaits_prompt_count(now) and (successor := self._select_successor(rule.promotion, now)):
             return self._promote_candidate(successor, state, now)
-        if end := self._find_agreed_end(state, now):
+        has_failed = state in (State.UNASSIGNED, State.FAILED) and candidates.attempts.has_evidence
+        may_end = has_failed and not candidates.list_responsive_jobs(now)
+        if may_end and (end := self._find_agreed_end(self._get_search_stage(now), now)):
             return end
         if self._primary and state is State.FAILED:
             candidates.retry_primary(self._primary, now)
@@ -457,9 +453,8 @@ class Handoff:
         if self._stream.next_offset > self._reviewed_offset:
             self._reviewed_offset = self._stream.next_offset
             is_proven = self._primary is not None and self._primary.is_proven
-            causes = self._candidates.attempts.record_progress(self._reviewed_offset, is_writer_proven=is_proven)
-            for worker_id, cause in causes.items():
-                self._context.histories.start_quarantine(worker_id, cause, now)
+            attempts = self._candidates.attempts
+            self._context.penalties.record_progress(attempts, self._reviewed_offset, now, is_writer_proven=is_proven)
 
     def _record_primary_failure(self, state: State, now: float) -> None:
         """A primary that never wrote is one more failed attempt."""
@@ -524,7 +519,7 @@ class Handoff:
         if self._primary and not self._primary.has_written and self._primary.refusal != "preempted":
             self._candidates.attempts.record_failure(self._primary.worker_id)
         if self._primary and self._has_full_context_claim:
-            self._context.histories.start_quarantine(self._primary.worker_id, "false_length", now)
+            self._context.penalties.record_false_report(self._primary.worker_id, "false_length", now)
         self._candidates.remove_job(successor)
         self._candidates.cancel_search()
         self._replaced, self._primary = self._primary, successor
@@ -564,10 +559,7 @@ class Handoff:
             priority = Priority.RESUMPTION
         if self._primary and state is State.STARTING:
             jobs.append(self._primary)
-        refusal_count = 0 if self._stream.next_offset else attempts.prompt_refusal_count
-        if self._candidates.is_permit_denied or is_request_at_fault(refusal_count, is_search_exhausted=False):
-            return None
-        if attempts.is_harm_confirmed or attempts.is_empty_output_confirmed(is_search_exhausted=False):
+        if self._candidates.is_permit_denied or not needs_more_workers(attempts, self._stream.next_offset):
             return None
         if len(jobs) < max(attempts.count_parallel_jobs(), _REFUTING_WORKER_COUNT * self._has_full_context_claim):
             return SlotQuery(priority)
@@ -607,21 +599,16 @@ class Handoff:
         may_answer = now < primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
         return may_answer or not candidates.is_search_exhausted(now)
 
-    def _find_agreed_end(self, state: State, now: float) -> EndStream | None:
-        """Return the end on which enough workers agree, if any."""
-        candidates, attempts = self._candidates, self._candidates.attempts
-        is_exhausted = candidates.is_search_exhausted(now)
-        if state not in (State.UNASSIGNED, State.FAILED) or candidates.list_responsive_jobs(now):
-            return None
-        is_refused = is_request_at_fault(attempts.prompt_refusal_count, is_search_exhausted=is_exhausted)
-        if not self._stream.next_offset and (is_refused or attempts.is_harm_confirmed):
-            return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if attempts.suspects and attempts.is_empty_output_confirmed(is_search_exhausted=is_exhausted):
-            return EndStream("stop")
-        if is_exhausted and attempts.count_empty_outputs() >= max(2, self._pool_size.compute_bound(now)):
-            # A worker that agreed may have left, so another stream's slot counts as an untried worker.
-            return EndStream("stop") if self._context.directory.count_used_slots(candidates.pool_key) <= 1 else None
-        return None
+    def _get_search_stage(self, now: float) -> SearchStage:
+        if not self._candidates.is_search_exhausted(now):
+            return SearchStage.OPEN
+        has_other_streams = self._context.directory.count_used_slots(self._candidates.pool_key) > 1
+        return SearchStage.EXHAUSTED if has_other_streams else SearchStage.IDLE
+
+    def _find_agreed_end(self, stage: SearchStage, now: float) -> EndStream | None:
+        attempts = self._candidates.attempts
+        verdict = decide_verdict(attempts, stage, self._stream.next_offset, self._pool_size.compute_bound(now))
+        return verdict and EndStream(verdict, attempts.get_prompt_token_count() if verdict == "invalid_prompt" else 0)
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
         """Only time in which this process ran, and no job was accepted, preparing or awaiting a permit, counts.
@@ -664,12 +651,8 @@ class Handoff:
         )
 
     def _end_search(self, now: float) -> EndStream:
-        """One worker's word on the prompt is believed only if the model has no other worker."""
-        stream, attempts = self._stream, self._candidates.attempts
-        worker_count = self._pool_size.compute_bound(now)
-        if stream.next_offset == 0 and attempts.prompt_refusal_count >= min(worker_count, 2):
-            return EndStream("invalid_prompt", attempts.get_prompt_token_count())
-        if attempts.count_empty_outputs() >= worker_count:
-            return EndStream("stop")
+        if end := self._find_agreed_end(SearchStage.TIMED_OUT, now):
+            return end
+        stream = self._stream
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

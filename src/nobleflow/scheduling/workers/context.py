@@ -10,9 +10,11 @@ from nobleflow.dataplane.ingress import Ingress
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.worker import Claim, ClaimResult
 from nobleflow.scheduling.config import SchedulingConfig
-from nobleflow.scheduling.workers.history import HistoryTable
+from nobleflow.scheduling.trust.history import HistoryTable
+from nobleflow.scheduling.trust.penalties import Penalties
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.own_health import OwnHealth
+from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator
 from nobleflow.scheduling.workers.run_history import RunHistory
 
 if TYPE_CHECKING:
@@ -26,6 +28,8 @@ class SessionContext:
     outbox: Outbox
     leases: LeaseTable[Job]
     histories: HistoryTable
+    penalties: Penalties
+    permits: PermitCoordinator
     ingress: "Ingress[WorkerSession, Job]"
     health: OwnHealth
     run_history: RunHistory = field(default_factory=RunHistory)

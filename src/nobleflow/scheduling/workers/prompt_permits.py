@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from nobleflow.cluster.interface import MembershipView, Peer
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS, BackendCrashLimiter
+from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS, BackendCrashLimiter
 
 WORKERS_PER_PERMIT = 20
 """So one wallet's unaccepted prompts endanger at most 5% of a model's workers."""

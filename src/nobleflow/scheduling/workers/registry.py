@@ -59,7 +59,6 @@ _DISCONNECT_SILENCE_SECONDS = 10.0
 _MOVE_INTERVAL_SECONDS = 1.0
 _MAX_IGNORED_MOVES = 6
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
-_MAX_UNUSABLE_SHARE = 0.1
 _HOLD_SEARCH_SECONDS = REATTACHMENT_TIMEOUT_SECONDS
 """An accepted stream's `PrepareJob` may be delayed or await a permit. By then its search keeps a slot free."""
 _OTHER_MODEL = ModelConfig("(other)", "", 2)
@@ -232,15 +231,16 @@ class WorkerRegistry:
                 session.jobs.classify_job(job, message.wallet_id, message.priority, now)
 
     def _record_timeout(self, report: ReportTimeout, now: float) -> None:
-        """A slow router or network makes correct workers time out, many at once. That must not shrink the fleet."""
-        is_late = self._context.may_cause_timeouts(now)
-        if is_late or not self._context.histories.get_history(report.worker_id).record_timeout(now):
-            return
-        other_sessions = (session for worker_id, session in self.sessions.items() if worker_id != report.worker_id)
-        if sum(not session.worker.is_usable for session in other_sessions) <= _MAX_UNUSABLE_SHARE * len(self.sessions):
-            self._context.histories.start_quarantine(report.worker_id, report.cause, now)
-            if session := self.sessions.get(report.worker_id):  # The next report of this batch must count it.
-                session.suspend_offers(session.worker.history.quarantined_until)
+        def compute_unusable_share() -> float:
+            other_sessions = (session for worker_id, session in self.sessions.items() if worker_id != report.worker_id)
+            return sum(not session.worker.is_usable for session in other_sessions) / max(1, len(self.sessions))
+
+        is_router_slow = self._context.may_cause_timeouts(now)
+        is_quarantined = self._context.penalties.record_timeout(
+            report.worker_id, report.cause, compute_unusable_share, now, is_router_slow=is_router_slow
+        )
+        if is_quarantined and (session := self.sessions.get(report.worker_id)):
+            session.suspend_offers(session.worker.history.quarantined_until)  # The batch's next report must count it.
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         for job in self._context.leases.list_holders(process_id):
@@ -294,7 +294,7 @@ class WorkerRegistry:
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
         self.parse_reports()
-        self._context.histories.crash_limiter.apply_announcements(now)
+        self._context.penalties.crash_limiter.apply_announcements(now)
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
         ping_sequence = compute_ping_sequence(now)
         for kind, handle, value in list_events(check_workers(workers.rows, jobs.rows, read_at, now)):

@@ -101,7 +101,7 @@ class WorkerSession:
         worker = self.worker
         job = worker.jobs.get(accepted.receipt)
         if job is None and (wallet_id := self._long_prompt_wallet_ids.pop(accepted.receipt, None)):
-            self._context.histories.permits.send_to_coordinator(wallet_id, ReleasePermit(accepted.receipt, True))
+            self._context.permits.send_to_coordinator(wallet_id, ReleasePermit(accepted.receipt, True))
         self._report_preparation(accepted.receipt)
         if job is None or not job.is_prepared or job.is_accepted:
             return
@@ -155,7 +155,7 @@ class WorkerSession:
     def _report_preparation(self, receipt: str, *, is_harmful: bool = False) -> None:
         if wallet_id := self._long_prompt_wallet_ids.pop(receipt, None):
             report = ReportPreparation(receipt, self.worker.worker_id, is_harmful)
-            self._context.histories.permits.send_to_coordinator(wallet_id, report)
+            self._context.permits.send_to_coordinator(wallet_id, report)
 
     def restore_job(self, status: JobStatus, now: float) -> None:
         """Adopt a job from an earlier connection, and search for its leader."""
@@ -279,9 +279,8 @@ class WorkerSession:
                 self._report_preparation(job.receipt)
         self.jobs.remove_job(job)
         if worker.is_overdue and worker.used_slot_count == worker.held_slot_count:
-            worker.is_overdue = False  # Its reports arrived without steps, which only a late command explains.
-            if not self._context.may_cause_timeouts(now):
-                self._context.histories.start_quarantine(worker.worker_id, "no_progress", now)
+            worker.is_overdue, is_router_slow = False, self._context.may_cause_timeouts(now)
+            self._context.penalties.record_missed_steps(worker.worker_id, now, is_router_slow=is_router_slow)
         elif job.is_stalled:
             outbox.send(outbox.local_id, ReportTimeout(worker.worker_id, "no_progress"))
         elif job.has_sent_last_token or is_completed:

@@ -8,8 +8,8 @@ from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.pool_load import matches_pool_key
 from nobleflow.protocol.generation import compute_fingerprint_digest
 from nobleflow.protocol.worker import Hello
+from nobleflow.scheduling.trust.history import HistoryTable
 from nobleflow.scheduling.workers.evacuation import WorkerMover
-from nobleflow.scheduling.workers.history import HistoryTable
 from nobleflow.scheduling.workers.session import WorkerSession
 
 _TOPIC = "guest_move"

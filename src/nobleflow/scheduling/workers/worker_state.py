@@ -10,8 +10,8 @@ from nobleflow.dataplane.tables import INDEX_MASK, RowField
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.messages import Condition
+from nobleflow.scheduling.trust.history import WorkerHistory
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS, WorkerEstimates
-from nobleflow.scheduling.workers.history import WorkerHistory
 from nobleflow.scheduling.workers.job import Job
 
 _UNMEASURED_PREFILL_FACTOR = 1.5

@@ -189,7 +189,7 @@ class Admission:
         now = self._context.clock.monotonic()
         quota, unpaid_work = self._context.prompt_quota, self._context.unpaid_work
         error = self._check_process() or quota.check_request(request) or unpaid_work.check_request(request)
-        if error := error or self._context.handoffs.histories.crash_limiter.check_request(request, now):
+        if error := error or self._context.handoffs.penalties.crash_limiter.check_request(request, now):
             self._refuse_new_request(request, reader, error)
         elif self._holds.is_denial_certain(request, now):
             self._refuse_new_request(request, reader, _describe_denial(request.model))

@@ -4,7 +4,6 @@ A declaration costs nothing, so a worker's share of users' prompts follows its e
 completed. Every process is told of a quarantine, so reconnecting does not end it. See journal/worker-trust.md.
 """
 
-import logging
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 from math import inf
@@ -16,15 +15,9 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.worker import MAX_JOBS
 from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
-from nobleflow.scheduling.workers.backend_crash_limiter import BackendCrashLimiter
-from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator
-
-logger = logging.getLogger(__name__)
 
 _TOPIC = "quarantine"
 _MAX_HISTORY_COUNT = 50_000
-_MIN_QUARANTINE_SECONDS = 2.0
-_MAX_QUARANTINE_SECONDS = 300.0
 _STANDBYS_PER_ANSWER = 3
 _LOSS_MEMORY_SECONDS = 600.0
 _SEARCH_MEMORY_SECONDS = 60.0
@@ -117,8 +110,6 @@ class HistoryTable:
         self._histories: OrderedDict[str, WorkerHistory] = OrderedDict()
         self.quarantine_counts: Counter[str] = Counter()
         """By cause, the quarantines that this process started."""
-        self.crash_limiter = BackendCrashLimiter(membership)
-        self.permits = PermitCoordinator(outbox, membership, self.crash_limiter)
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
 
     def get_history(self, worker_id: str) -> WorkerHistory:
@@ -132,25 +123,9 @@ class HistoryTable:
         """Include those whose quarantine has ended."""
         return {worker_id: history for worker_id, history in self._histories.items() if history.quarantine_count}
 
-    def record_suspicion(self, worker_id: str, wallet_id: str, cause: str, now: float) -> None:
-        """A wallet can provoke this failure on a correct worker, so a quarantine takes the streams of two."""
-        history = self.get_history(worker_id)
-        if history.suspecting_wallet_id in (None, wallet_id):
-            history.suspecting_wallet_id = wallet_id
-        else:
-            history.suspecting_wallet_id = None
-            self.start_quarantine(worker_id, cause, now)
-
-    def start_quarantine(self, worker_id: str, cause: str, now: float) -> None:
-        """Failures during a quarantine do not extend it."""
-        history = self.get_history(worker_id)
-        if now < history.quarantined_until:
-            return
-        seconds = min(_MIN_QUARANTINE_SECONDS * (1 << history.doubling_count), _MAX_QUARANTINE_SECONDS)
-        doubling_count = history.doubling_count + (seconds < _MAX_QUARANTINE_SECONDS)
-        message = QuarantineWorker(worker_id, history.quarantine_count + 1, doubling_count, seconds, cause)
-        self.quarantine_counts[cause] += 1
-        logger.warning("worker quarantined", extra={"worker_id": worker_id, "reason": cause, "seconds": seconds})
+    def publish_quarantine(self, message: QuarantineWorker, now: float) -> None:
+        """Apply a quarantine that this process has decided, and tell every other."""
+        self.quarantine_counts[message.cause] += 1
         self._outbox.send(self._outbox.local_id, message)
         for peer in self._membership.list_neighbors():
             self._outbox.send(peer.info.process_id, message)

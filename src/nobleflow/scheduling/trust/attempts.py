@@ -2,7 +2,7 @@
 
 from statistics import median_low
 
-from nobleflow.scheduling.workers.backend_crash_limiter import MAX_HARMED_WORKERS
+from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 
 _MAX_PARALLEL_JOBS = 32
 _MAX_PARALLEL_FAILURES = 256
@@ -60,6 +60,11 @@ class FailedAttempts:
     @property
     def awaits_progress(self) -> bool:
         return bool(self._failed_worker_ids)
+
+    @property
+    def has_evidence(self) -> bool:
+        """Whether any worker has blamed the request."""
+        return bool(self._prompt_refusals or self._empty_outputs or self.harmed_worker_ids)
 
     @property
     def is_harm_confirmed(self) -> bool:
