@@ -24,6 +24,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [The cost of standbys](standby-cost.md) | What standbys cost other streams |
 | [The storm's tail](storm-tail.md) | Load sharing between pools, the loss alarm, bursts and long contexts |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
+| [One owner for pauses and penalties](one-owner-for-pauses-and-penalties.md) | Where a pause is measured and a penalty decided, and how the behaviour was compared |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
