@@ -7,7 +7,7 @@ import pytest
 
 from nobleflow.protocol.worker import Assign, Move, Prepare
 from nobleflow.router.core.config import CoreConfig
-from nobleflow.scheduling.workers import history
+from nobleflow.scheduling.trust import history
 from tests.simulation.cluster.behaviors import FakePrefill
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.warm_standbys import (
