@@ -1,6 +1,6 @@
 # open-7: a non-streaming answer was charged although it never arrived
 
-Status: open
+Status: documented limit
 
 Listed as open-7. The independent tester of a recorded load under faults (a model) showed that 157 of 159 recorded cases
 were half-open callers.
@@ -60,11 +60,8 @@ So a design can only choose which property fails in that window. Charging after 
 that acknowledgement, keeps 1. But then any caller gets every answer free by dropping its last ACK, and a background
 stream whose receipt has arrived may never run. We keep 2, whose failure the caller can repair with its key.
 
-The proof does not cover the window's length, which is greater in two cases:
-
-- Behind a proxy, the proxy's TCP answers the verification, so its timeouts decide when a caller is gone.
-- A streaming background request on `/v1/responses` with a very long prompt is verified before the prompt's check, and
-  gets its receipt after it.
+The proof does not cover the window's length, which is greater behind a proxy: the proxy's TCP answers the verification, so its
+timeouts decide when a caller is gone.
 
 [The guarantees](../../docs/guarantees.md#a-commit-and-a-response-cannot-be-atomic) state the proven limit and the proxy's window. `tests/simulation/billing/test_lost_responses.py` checks that the lost
 answer is charged once, and that a repeat, a retry and a reported close each repair it.
@@ -72,5 +69,7 @@ answer is charged once, and that a repeat, a retry and a reported close each rep
 A recorded load with plain SDKs behind HAProxy showed two more forms of that limit, which the guarantees also state. A lost answer stayed charged when the retries got
 the proxy's own 503, or when it was the last retry's. And streaming calls without a receipt or a retry paid 3 to 70 credits for the tokens that the proxy had acknowledged.
 
-Only the case of the long prompt is still open, because a verification after the prompt's check would avoid it. Expected to fail, in
-`tests/known_issues/test_billing_issues.py`: `test_open_7_background_caller_pays_nothing_if_its_network_fails_during_the_check_of_its_prompt`.
+One more case was avoidable. A streaming background request with a very long prompt was verified before a worker checked the prompt's length,
+and got its receipt after that, which can be seconds later. A second verification would have needed a new state of the caller, for an HTTP status
+that background requests without `stream` never had. So a background response now starts at once, and an overflow is its `response.failed` event.
+`test_background_caller_has_its_receipt_before_a_worker_checks_its_long_prompt` fails without that change.

@@ -64,6 +64,14 @@ async def test_only_the_workers_count_makes_a_prompt_overflow(start_probe: Probe
     await probe.verify_balance(10)
 
     async with openai.AsyncOpenAI(**build_options(probe)) as sdk:
+        request = {"model": model["name"], "input": "word" * context_tokens, "stream": True, "background": True}
+        events = await sdk.responses.create(**request)
+        receipt = (await anext(events)).response.id
+        with pytest.raises(openai.APIError, match="does not fit the model's context_tokens"):
+            [event async for event in events]
+        assert (await sdk.responses.retrieve(receipt)).error.code == "invalid_prompt"
+        await probe.verify_balance(10)
+
         async with await sdk.responses.create(model=model["name"], input="潮" * 4000, stream=True) as events:
             receipt = (await anext(events)).response.id
         await probe.wait_for_settlement(receipt)

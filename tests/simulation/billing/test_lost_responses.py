@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import encode_receipt, parse_receipt
 from nobleflow.protocol.ledger import Reserve
 from nobleflow.router.core.config import CoreConfig
@@ -130,3 +131,17 @@ def test_repeat_waits_for_the_end_of_a_partition_that_follows_its_reservation_an
     cluster.run_until(lambda: repeat.is_finished and not cluster.ledger.count_open_reservations())
     assert repeat.end == ("stop", 5)
     assert get_wallet_amounts(cluster) == (10, 0)
+
+
+def test_background_caller_has_its_receipt_before_a_worker_checks_its_long_prompt():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(round_trip_seconds=0.4, prefill_tokens_per_second=20_000)
+    cluster.advance_time(3)
+    prompt_length = SIMULATED_MODEL.context_tokens // 4
+    client = cluster.open_stream(api="responses", is_background=True, answer_length=20, prompt_length=prompt_length)
+    cluster.run_until(lambda: cluster.workers[0].list_jobs(), step_seconds=0.005)
+    client.disconnect(is_half_open=True)
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations(), 60)
+
+    assert client.receipt is not None
+    assert get_wallet_amounts(cluster)[0] == 20

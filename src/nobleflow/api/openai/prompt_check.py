@@ -41,6 +41,8 @@ class _AssignmentSink(RequestSink):
 
 async def wait_for_prompt_check(request: Request, new_stream: NewStream, open_reader: ReaderOpener) -> ReaderOpener:
     """Return the call that reads the stream, or raise the error of a prompt that the workers refused."""
+    if new_stream.is_background:  # It runs and is charged from its acceptance, so its receipt must not wait.
+        return open_reader
     if len(new_stream.generation_request) + _MAX_TEMPLATE_TOKENS < new_stream.context_tokens:
         return open_reader
     sink = _AssignmentSink(request)
