@@ -11,6 +11,7 @@ import aiohttp
 import pytest
 
 from nobleflow.localcluster.process_tree import list_processes
+from nobleflow.protocol.ledger import ListReceipts
 from tests.support.integration.commands import run_json_command
 from tests.support.integration.probe import ENDLESS, Response, build_refusal
 from tests.support.waiting import wait_until
@@ -201,3 +202,40 @@ async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(p
     assert (await probe.wait_for_settlement(unknown_stream.receipt))["charged"] == 0
     await probe.verify_balance((await probe.wait_for_settlement(known_stream.receipt))["charged"])
     assert await unknown_stream.wait_for_end() == build_refusal(410, "expired")
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+async def test_connection_that_a_close_report_detaches_gets_an_error(probe, is_streaming):
+    await probe.cluster.add_worker([0])
+    headers = {"Authorization": f"Bearer {probe.wallet.api_key}", "Idempotency-Key": "key", "Nobleflow-Attempt": "0"}
+    path = "/v1/chat/completions"
+    body = {
+        "model": probe.cluster.model,
+        **BODIES[path],
+        "max_tokens": 4000,
+        "ignore_eos": True,
+        "stream": is_streaming,
+    }
+
+    async def read_response():
+        timeout = aiohttp.ClientTimeout(total=60)
+        while True:
+            async with probe.session.post(
+                probe.cluster.router_urls[0] + path, json=body, headers=headers, timeout=timeout
+            ) as response:
+                if response.status != 429:
+                    return await response.text()
+            await asyncio.sleep(0.1)
+
+    async def has_assignment():
+        receipts = (await probe.cluster.ledger_client.execute(ListReceipts(probe.wallet.wallet_id))).receipts
+        return receipts and (
+            await probe.send_request("GET", f"/admin/streams/{receipts[0].receipt}", token=probe.cluster.admin_token)
+        ).document.get("assignments")
+
+    task = asyncio.create_task(read_response())
+    await wait_until(has_assignment)
+    async with probe.session.post(probe.cluster.router_urls[1] + "/v1/streams/close", headers=headers) as report:
+        assert report.status == 204
+
+    assert "the call has been closed" in await task

@@ -11,6 +11,7 @@ from math import inf
 from msgspec.structs import replace
 
 from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
 from nobleflow.protocol.streams import ClosePolicy, DoneReason, InterruptionReason
@@ -31,6 +32,8 @@ from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, 
 from nobleflow.streams.state import StreamState
 
 logger = logging.getLogger(__name__)
+
+_CLOSED_CALL_MESSAGE = "the call has been closed"
 
 
 class StreamLeader:
@@ -325,7 +328,7 @@ class StreamLeader:
             self._subscriptions.answer_request(process_id, request, now, is_withheld=self.state.end is None)
             return
         if request.is_call_attempt and self._caller.has_ended_call and not self.state.end:
-            self._context.outbox.send(process_id, Refusal(request.reader_id, "unavailable", "the call has been closed"))
+            self._context.outbox.send(process_id, Refusal(request.reader_id, "unavailable", _CLOSED_CALL_MESSAGE))
             return
         is_withheld = not request.is_non_streaming and self._must_withhold_stream()
         if self._subscriptions.answer_request(process_id, request, now, is_withheld=is_withheld):
@@ -399,7 +402,7 @@ class StreamLeader:
             if query.reports_close.ends_call and not self.request.is_background:
                 # The call's connections may be half-open, and must not count as other readers.
                 self._caller.end_call()
-                self._subscriptions.remove_call_attempts()
+                self._subscriptions.refuse_call_attempts(RequestError("unavailable", _CLOSED_CALL_MESSAGE))
             self._update_billing_state(now)
         if self._phase is Phase.ENDING or (query.reports_close and self.has_uncommitted_close):
             self._waiting_queries[query.request_id] = process_id, query

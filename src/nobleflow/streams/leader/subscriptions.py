@@ -284,13 +284,15 @@ class Subscriptions:
             self._update_readers()
 
     def refuse_buffered_readers(self, error: RequestError) -> None:
-        for reader_id, subscription in list(self._subscriptions.items()):
-            if subscription.is_non_streaming:
-                self._outbox.send(subscription.process_id, Refusal(reader_id, error.code, error.message))
-                self.remove_reader(reader_id)
+        self._refuse_readers([key for key, entry in self._subscriptions.items() if entry.is_non_streaming], error)
 
-    def remove_call_attempts(self) -> None:
-        for reader_id in [key for key, entry in self._subscriptions.items() if entry.is_call_attempt]:
+    def refuse_call_attempts(self, error: RequestError) -> None:
+        self._refuse_readers([key for key, entry in self._subscriptions.items() if entry.is_call_attempt], error)
+
+    def _refuse_readers(self, reader_ids: list[int], error: RequestError) -> None:
+        """A reader of this process renews no lease, so only the refusal tells it of its removal."""
+        for reader_id in reader_ids:
+            self._outbox.send(self._subscriptions[reader_id].process_id, Refusal(reader_id, error.code, error.message))
             self.remove_reader(reader_id)
 
     def check_timeouts(self, read_at: float) -> None:
