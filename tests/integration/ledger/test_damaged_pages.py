@@ -300,3 +300,22 @@ async def test_receipts_are_not_repaired_while_the_list_of_their_hours_is_damage
         await storage.open()
 
     assert len(await server.database.run_sql("TABLE mirror.merged_receipts")) == 1
+
+
+@pytest.mark.parametrize("schema", ["public", "mirror"])
+@pytest.mark.parametrize("is_partition", [False, True])
+async def test_copy_with_an_unreadable_heap_and_index_is_repaired(server, ledger, schema, is_partition):
+    """REINDEX fails on the heap, and the planner on the index's first page."""
+    await ledger.execute(reserve := build_reserve())
+    table = f"{schema}.{postgres_partitions.get_table_name(decode_receipt(reserve.receipt))}"
+    table = table if is_partition else f"{schema}.wallets"
+    list_indexes = "SELECT indexdef FROM pg_indexes WHERE schemaname IN ('public', 'mirror') ORDER BY 1"
+    expected_indexes = await server.database.run_sql(list_indexes)
+    paths = [await server.get_file(relation) for relation in (table, f"{table}_pkey")]
+    server.stack.close()
+    paths[0].write_bytes(b"\xa5" * PAGE_BYTES)
+    server.write_pages(paths[1], b"\xa5" * PAGE_BYTES)
+
+    assert (await ledger.execute(Settle(reserve.receipt, 5, None, 0))).status == "settled"
+    assert (await ledger.execute(Audit())).balances == 95
+    assert await server.database.run_sql(list_indexes) == expected_indexes

@@ -140,7 +140,7 @@ class PostgresStorage:
             if has_migrations:
                 await apply_migrations(connection)
             if not has_commit_log:
-                await create_commit_log(connection)
+                await create_commit_log(connection, self.damage.suspects)
             if self.damage.suspects:
                 await repair_damage(connection, self.damage)
         # The version's row may need the steps above. A stale page only lowers it, which the routers correct.

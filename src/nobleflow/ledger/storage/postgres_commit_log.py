@@ -13,7 +13,7 @@ from collections.abc import Collection
 import asyncpg
 
 from nobleflow.ledger.storage.interface import DamageError
-from nobleflow.ledger.storage.postgres_connections import LOCK_SCHEMA, execute_transaction
+from nobleflow.ledger.storage.postgres_connections import LOCK_SCHEMA, open_transaction
 
 VERIFY_COMMITS = "SELECT commit_log.verify_commits(0)"
 TRANSACTIONS_PER_BLOCK = 4096 * 4
@@ -95,6 +95,7 @@ _ORIGIN = "(SELECT system_identifier FROM pg_control_system()) || '/' || to_regn
 _IS_CURRENT = f"obj_description(to_regnamespace('commit_log'), 'pg_namespace') = {_ORIGIN}"
 _IS_SUSPECTED = """EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('commit_log')
                            AND (relname = ANY($1::text[]) OR relfilenode::text = ANY($1::text[])))"""
+_IS_VALID = f"SELECT {_IS_CURRENT} AND NOT {_IS_SUSPECTED}"
 _LEDGER_TABLES = """pg_class WHERE relkind = 'r' AND relname IN (
                         SELECT relname FROM pg_class WHERE relnamespace = 'mirror'::regnamespace
                     ) AND relnamespace IN ('mirror'::regnamespace, current_schema::regnamespace)"""
@@ -107,18 +108,20 @@ def is_commit_log_damage(error: DamageError) -> bool:
 
 async def verify_commit_log(connection: asyncpg.Connection, suspects: Collection[str], block_count: int) -> bool:
     """Return False if there is no valid record: in a new or restored database, or if one of its pages is damaged."""
-    if is_valid := await connection.fetchval(f"SELECT {_IS_CURRENT} AND NOT {_IS_SUSPECTED}", list(suspects)):
+    if is_valid := await connection.fetchval(_IS_VALID, list(suspects)):
         await connection.execute(f"SELECT commit_log.verify_commits({block_count:d})")
     return bool(is_valid)
 
 
-async def create_commit_log(connection: asyncpg.Connection) -> None:
-    """Start an empty record."""
-    await execute_transaction(
-        connection,
-        f"""{LOCK_SCHEMA}; DROP SCHEMA IF EXISTS commit_log CASCADE; {_CREATE_SCHEMA};
-            DO $$ BEGIN EXECUTE format('COMMENT ON SCHEMA commit_log IS %L', {_ORIGIN}); END $$""",
-    )
+async def create_commit_log(connection: asyncpg.Connection, suspects: Collection[str]) -> None:
+    """Start an empty record, unless another service has just done so."""
+    async with open_transaction(connection):
+        await connection.execute(LOCK_SCHEMA)
+        if not await connection.fetchval(_IS_VALID, list(suspects)):
+            await connection.execute(
+                f"""DROP SCHEMA IF EXISTS commit_log CASCADE; {_CREATE_SCHEMA};
+                    DO $$ BEGIN EXECUTE format('COMMENT ON SCHEMA commit_log IS %L', {_ORIGIN}); END $$"""
+            )
     # Otherwise a lost page of `pg_xact` could hide the schema too, and the ledger would appear to be new.
     await connection.execute("VACUUM (FREEZE, SKIP_LOCKED) pg_namespace, pg_description, pg_class")
 

@@ -12,8 +12,8 @@ from nobleflow.ledger.storage.postgres_mirror import MISMATCH_SQLSTATE
 
 DAMAGE_ERRORS = (asyncpg.InternalServerError, asyncpg.PostgresIOError)
 """Class XX has wrong checksums and damaged indexes. 58030 is the read error of a disk or a checksumming file system."""
-LOCK_SCHEMA = f"SELECT pg_advisory_xact_lock({int.from_bytes(b'nobleflo')})"
-"""Held while the schema changes."""
+LOCK_SCHEMA = f"SELECT pg_advisory_xact_lock({int.from_bytes(b'nobleflo')}); LOCK pg_namespace IN ACCESS SHARE MODE"
+"""Held while the schema changes. Only a table's lock makes the session discard what it has cached of the catalogs."""
 
 _RELATION_IN_MESSAGE = re.compile(r'base/\d+/(\d+)|"(\w+)"')
 

@@ -28,6 +28,11 @@ _LIST_INDEXES = """
     SELECT (SELECT string_agg(pg_get_indexdef(indexrelid, number, true), ', ' ORDER BY number)
             FROM generate_series(1, indnkeyatts) AS number), coalesce(pg_get_expr(indpred, indrelid), 'true')
     FROM pg_index WHERE indrelid = $1::text::regclass ORDER BY indisprimary DESC"""
+_LIST_INDEX_DEFINITIONS = """
+    SELECT indexrelid::regclass::text, pg_get_indexdef(indexrelid), conname, pg_get_constraintdef(pg_constraint.oid)
+    FROM pg_index LEFT JOIN pg_constraint ON conindid = indexrelid WHERE indrelid = $1::text::regclass"""
+_SELECT_ATTACHMENT = """SELECT inhparent::regclass::text, pg_get_expr(relpartbound, oid)
+                        FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE oid = $1::text::regclass"""
 _PREFER_HEAP = "SET LOCAL enable_seqscan = on; SET LOCAL enable_sort = on; SET LOCAL enable_indexscan = off"
 _PREFER_INDEX = "SET LOCAL enable_seqscan = off; SET LOCAL enable_sort = off; SET LOCAL enable_indexscan = on"
 _PREFER_PAGE_RANGES = f"{_PREFER_HEAP}; SET LOCAL enable_seqscan = off"
@@ -97,15 +102,19 @@ async def _try_repair(connection: asyncpg.Connection, table: str) -> bool:
 
 async def _repair_table(connection: asyncpg.Connection, table: str) -> None:
     copies = table, f"mirror.{table}"
+    (key, _), *_ = await connection.fetch(_LIST_INDEXES, table)
+    restore_statements = []
     for copy in copies:
-        # The planner reads the indexes. REINDEX fails only on a damaged heap, which is then rewritten.
-        with suppress(asyncpg.UniqueViolationError, *DAMAGE_ERRORS):
+        # The planner reads the indexes. REINDEX fails only on a damaged heap, which is then read without them.
+        try:
             async with _open_savepoint(connection):
                 await connection.execute(f"REINDEX TABLE {copy}")
+        except (asyncpg.UniqueViolationError, *DAMAGE_ERRORS):
+            restore_statements += await _drop_indexes(connection, copy)
     digests = [await _read_verified_digest(connection, copy) for copy in copies]
     if digests[0] is None or digests[0] != digests[1]:
         page_ranges = {copy: await _find_readable_pages(connection, copy) for copy in copies}
-        await _select_newest_rows(connection, table, page_ranges)
+        await _select_newest_rows(connection, table, key, page_ranges)
         newest_digest = await _read_heap_digest(connection, "pg_temp.newest")
         # The rows of an unreadable page are unknown, so only a copy that shows no damage can stand for them.
         if newest_digest not in digests and any(ranges != [_ALL_PAGES] for ranges in page_ranges.values()):
@@ -115,8 +124,26 @@ async def _repair_table(connection: asyncpg.Connection, table: str) -> None:
                 await connection.execute(f"TRUNCATE {copy}; INSERT INTO {copy} TABLE pg_temp.newest")
                 logger.error("damaged table was rewritten", extra={"table": copy})
         await connection.execute("DROP TABLE pg_temp.newest")
+    for sql in restore_statements:
+        await connection.execute(sql)
     if table == "transfers":
         await connection.execute(_RESTART_SEQUENCE)
+
+
+async def _drop_indexes(connection: asyncpg.Connection, copy: str) -> list[str]:
+    """Return the statements that create them again. A partition gets those of its parent when it is attached."""
+    if attachment := await connection.fetchrow(_SELECT_ATTACHMENT, copy):
+        parent, bound = attachment
+        await connection.execute(f"ALTER TABLE {parent} DETACH PARTITION {copy}")
+    statements = []
+    for index, index_definition, constraint, definition in await connection.fetch(_LIST_INDEX_DEFINITIONS, copy):
+        if constraint:
+            await connection.execute(f"ALTER TABLE {copy} DROP CONSTRAINT {constraint}")
+            statements.append(f"ALTER TABLE {copy} ADD CONSTRAINT {constraint} {definition}")
+        else:
+            await connection.execute(f"DROP INDEX {index}")
+            statements.append(index_definition)
+    return [f"ALTER TABLE {parent} ATTACH PARTITION {copy} {bound}"] if attachment else statements
 
 
 async def _find_readable_pages(connection: asyncpg.Connection, copy: str) -> list[range]:
@@ -131,7 +158,7 @@ async def _find_readable_pages(connection: asyncpg.Connection, copy: str) -> lis
             return []
         return await bisect_pages(pages[: len(pages) // 2]) + await bisect_pages(pages[len(pages) // 2 :])
 
-    # If even this fails, as for a damaged index that the planner reads, intact pages would appear unreadable.
+    # If even the planning fails, intact pages would appear unreadable.
     await connection.execute(f"{_PREFER_PAGE_RANGES}; SELECT {_build_page_source(copy, range(0))}")
     sql = "SELECT pg_relation_size($1::text::regclass) / current_setting('block_size')::int"
     page_count = await connection.fetchval(sql, copy)
@@ -142,9 +169,10 @@ def _build_page_source(copy: str, pages: range) -> str:
     return f"FROM {copy} AS stored WHERE ctid >= '({pages.start},0)' AND ctid < '({pages.stop},0)'"
 
 
-async def _select_newest_rows(connection: asyncpg.Connection, table: str, page_ranges: dict[str, list[range]]) -> None:
+async def _select_newest_rows(
+    connection: asyncpg.Connection, table: str, key: str, page_ranges: dict[str, list[range]]
+) -> None:
     """Create the temporary table `newest`. Raise DamageError if a row has two different versions of the same age."""
-    (key, _), *_ = await connection.fetch(_LIST_INDEXES, table)
     sources = [_build_page_source(copy, pages) for copy in page_ranges for pages in page_ranges[copy] or [range(0)]]
     # A frozen row keeps its `xmin`, so the ages are right for 2^32 transactions.
     versions = " UNION ALL ".join(
