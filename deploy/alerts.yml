@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: "Process {{ $labels.process }} of {{ $labels.instance }} is near its CPU limit."
           runbook: docs/runbook.md#routers-are-saturated
+      - alert: NobleflowConfigNotApplied
+        expr: max by (instance) (nobleflow_config_reload_failed) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not applied its configuration file, and may fail to restart."
+          runbook: docs/runbook.md#add-change-or-remove-a-model
       - alert: NobleflowCertificateExpiring
         expr: min by (instance, certificate) (nobleflow_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: {severity: warning}

@@ -31,6 +31,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
 | [A slow ledger](ledger-overload.md) | A collapse at the peak, a window for ledger calls, and backoff in the clients |
+| [Configuration reload](config-reload.md) | Changing models without a restart, half-written files, and routers that differ |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and what each change gained |

@@ -34,6 +34,9 @@ class BodyLimiter:
         self._decode_lock = asyncio.Lock()
         self._decode_budget = TimeBudget()
 
+    def change_limit(self, old_max_request_bytes: int, new_max_request_bytes: int) -> None:
+        self._free_bytes += MAX_LARGEST_BODIES * (new_max_request_bytes - old_max_request_bytes)
+
     def check_capacity(self, wallet_id: str, body_bytes: int) -> None:
         """Raise RequestError unless the body fits.
 

@@ -30,6 +30,19 @@ class RouterStatus(Struct):
     """The fewest complete copies that any segment has on the other routers, up to 2."""
     versions: VersionRange | None = None
     """The cluster versions that its release supports. For a router that is down, those of its last start."""
+    config_error: str = ""
+    """Why it has not applied its present configuration file or vocabulary files."""
+    restart_settings: list[str] = []
+    """The changed settings in its file that apply only after a restart."""
+
+
+class SettingValue(Struct):
+    """One of several values of a setting that must be equal on all routers."""
+
+    setting: str
+    value: str
+    """As JSON."""
+    router_ids: list[str]
 
 
 class LedgerNodeVersions(Struct):
@@ -82,6 +95,11 @@ class ClusterStatus(Struct):
     cluster_version: int = FIRST_VERSION
     ledger_nodes: list[LedgerNodeVersions] = []
     """Only for the query `ledger_nodes=true`, because a node that is down delays the answer."""
+    differing_settings: list[SettingValue] = []
+
+    def has_config_problem(self) -> bool:
+        """A setting that awaits a restart is none: it is the usual state before a rolling restart."""
+        return bool(self.differing_settings) or any(router.config_error for router in self.routers)
 
     def is_healthy(self) -> bool:
         """Return whether all routers serve, workers remain, the ledger answers and every stream has three copies."""

@@ -45,10 +45,17 @@ SegmentArgument = Annotated[str, typer.Argument(help="A receipt of the segment, 
 
 @app.command("status")
 @expand_option_groups
-def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
+def show_status(
+    admin: AdminAccess,
+    ignore_config: Annotated[
+        bool, typer.Option("--ignore-config", help="Exit with 0 despite differing settings, as in a rolling change.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
     """Show every router and the cluster's totals.
 
     Exit with 4 unless all routers serve, workers remain, the ledger answers and every stream has three copies.
+    Also exit with 4 if routers differ in a setting that must be equal, or if one cannot apply its configuration file.
     """
     status = AdminClient(admin).send_request("GET", "/admin/status?ledger_nodes=true", ClusterStatus)
     if as_json:
@@ -82,8 +89,21 @@ def show_status(admin: AdminAccess, as_json: JsonOption = False) -> None:
         if status.unavailable_segments:
             print()
             print_table(["unavailable segment"], [[segment] for segment in status.unavailable_segments])
-    if not status.is_healthy():
+        _print_config_problems(status)
+    if not status.is_healthy() or (status.has_config_problem() and not ignore_config):
         raise typer.Exit(ExitCode.UNHEALTHY)
+
+
+def _print_config_problems(status: ClusterStatus) -> None:
+    if status.differing_settings:
+        print()
+        rows = [[item.setting, ",".join(item.router_ids), item.value] for item in status.differing_settings]
+        print_table(["differing setting", "routers", "value"], rows)
+    for router in status.routers:
+        if router.config_error:
+            print(f"\n{router.router_id} has not applied its configuration: {router.config_error}")
+        if router.restart_settings:
+            print(f"\n{router.router_id} needs a restart to apply: {', '.join(router.restart_settings)}")
 
 
 @app.command("drain")

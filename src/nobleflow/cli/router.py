@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import signal
 from inspect import Parameter
 from pathlib import Path
 from typing import Annotated, Any
@@ -20,6 +21,7 @@ from nobleflow.router.config_sources import (
     list_settings,
     load_config,
 )
+from nobleflow.router.runtime.config_watcher import ConfigWatcher
 from nobleflow.router.runtime.security import load_security
 from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 
@@ -30,15 +32,17 @@ config_app = typer.Typer(no_args_is_help=True, help="Print or validate a router'
 def start_router(config: Path | None, **options: list[str] | str | bool | None) -> None:
     """Run a router: a supervisor and one process per core. SIGTERM drains it, and a second signal ends it at once.
 
-    A flag overrides its NOBLEFLOW_* variable, which overrides the key in --config.
+    A flag overrides its NOBLEFLOW_* variable, which overrides the key in --config. Changes of the models and of
+    some limits in that file apply while the router runs, and at once after SIGHUP.
     """
     flags = {
         name: value if isinstance(value, list) else [str(value)] for name, value in options.items() if value is not None
     }
-    settings = load_config(config, os.environ, flags)
+    watcher = ConfigWatcher(config, os.environ, flags)
+    signal.signal(signal.SIGHUP, watcher.request_reload)  # Before the import, which may compile for half a minute.
     from nobleflow.router.runtime.startup import run_router
 
-    raise typer.Exit(run_router(settings))
+    raise typer.Exit(run_router(watcher))
 
 
 @app.command("compile")

@@ -13,9 +13,9 @@ import msgspec
 _MFD_CLOEXEC = 1
 
 
-def _create_memory_file() -> int:
+def create_memory_file(name: str) -> int:
     """Return its descriptor. The Python of conda-forge has no `os.memfd_create`."""
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"certificates", _MFD_CLOEXEC)
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "memfd_create")
     return descriptor
@@ -24,7 +24,7 @@ def _create_memory_file() -> int:
 @contextlib.contextmanager
 def open_copy(content: bytes) -> Iterator[str]:
     """Yield the path of an unlinked file in memory, because the `ssl` module accepts only paths."""
-    with os.fdopen(_create_memory_file(), "rb") as file:
+    with os.fdopen(create_memory_file("certificates"), "rb") as file:
         path = f"/proc/self/fd/{file.fileno()}"
         Path(path).write_bytes(content)
         yield path
@@ -38,7 +38,7 @@ class AcceptedFiles:
 
     @classmethod
     def create_empty(cls) -> Self:
-        descriptor = _create_memory_file()
+        descriptor = create_memory_file("certificates")
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
         return cls(descriptor)
 

@@ -1,6 +1,7 @@
 """Builds a RouterConfig from flags, environment variables and a TOML file, in that order of precedence."""
 
 import ast
+import functools
 import inspect
 import itertools
 import tomllib
@@ -67,8 +68,9 @@ def list_settings() -> list[Setting]:
     ]
 
 
+@functools.cache
 def _read_field_docstrings() -> dict[str, str]:
-    """Python discards the docstrings of attributes, so they are read from the source."""
+    """Python discards the docstrings of attributes, so they are read from the source, which an upgrade may replace."""
     docstrings: dict[str, str] = {}
     for config_class in itertools.takewhile(lambda base: base is not msgspec.Struct, RouterConfig.__mro__):
         definition = ast.parse(inspect.getsource(config_class)).body[0]
@@ -83,12 +85,22 @@ def _read_field_docstrings() -> dict[str, str]:
 def load_config(
     config_file: Path | None, environment: Mapping[str, str], flags: Mapping[str, list[str]]
 ) -> RouterConfig:
-    values: dict[str, object] = {}
-    if config_file is not None:
-        try:
-            values = tomllib.loads(read_text_file(config_file))
-        except (OSError, ValueError) as error:
-            raise ConfigError(f"cannot read config={config_file}: {error}") from error
+    return build_config(read_config_file(config_file)[1], environment, flags)
+
+
+def read_config_file(config_file: Path | None) -> tuple[str, dict[str, object]]:
+    """Return its text and its values."""
+    try:
+        text = read_text_file(config_file) if config_file else ""
+        return text, tomllib.loads(text)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"cannot read config={config_file}: {error}") from error
+
+
+def build_config(
+    file_values: Mapping[str, object], environment: Mapping[str, str], flags: Mapping[str, list[str]]
+) -> RouterConfig:
+    values = dict(file_values)
     for setting in list_settings():
         if setting.name in flags:
             values[setting.name] = setting.parse_text(flags[setting.name])

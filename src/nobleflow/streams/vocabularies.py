@@ -55,8 +55,12 @@ class VocabularyCatalog:
         self._waiting_segment_ids: dict[bytes, set[SegmentId]] = {}
         """For each vocabulary that is not on the disk, the segments here whose streams use it."""
 
-    def get_digest(self, model: str) -> bytes:
-        return self._storage.by_model[model].digest
+    def get_model_vocabularies(self) -> Mapping[str, Vocabulary]:
+        return self._storage.by_model
+
+    def add_model_vocabularies(self) -> None:
+        """Call it when the storage's `by_model` has changed. The previous ones stay, for their streams."""
+        self._by_digest |= {item.digest: item for item in self._storage.by_model.values()}
 
     def count_missing_vocabularies(self) -> int:
         return len(self._waiting_segment_ids)

@@ -27,7 +27,7 @@ def test_guest_moves_only_once_all_leaders_answer(monkeypatch):
     table, dependencies, session = create_guest_table()
     target = Mock(load=Mock(pools=["pool"]))
     dependencies.membership.list_serving_peers.return_value = [target]
-    table.add_session(session, Mock(), 0.0)
+    table.add_session(session, "model", "fingerprint", 0.0)
 
     table.check_sessions({WORKER_ID: session}, 10.0)
     dependencies.move_worker.assert_not_called()

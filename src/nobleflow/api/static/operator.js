@@ -32,7 +32,19 @@ export function showOperatorError(error) {
   for (const state of getElement("routers").querySelectorAll(".state")) state.textContent = state.dataset.state = "unknown";
 }
 
-function listWarnings({ routers, totals }) {
+function listConfigWarnings(routers, values) {
+  const describeGroups = (setting) =>
+    values.filter((value) => value.setting === setting).map((value) => value.router_ids.join(", ")).join(" versus ");
+  return [
+    ...new Set(values.map(({ setting }) => `The routers differ in ${setting}: ${describeGroups(setting)}.`)),
+    ...routers.flatMap(({ router_id: id, config_error: error, restart_settings: settings }) => [
+      error && `${id} has not applied its configuration: ${error}.`,
+      settings?.length > 0 && `${id} needs a restart to apply ${settings.join(", ")}.`,
+    ]),
+  ];
+}
+
+function listWarnings({ routers, totals, differing_settings: differingSettings = [] }) {
   const failedIds = routers.filter((router) => router.state !== "serving").map((router) => router.router_id);
   const outage = formatDuration(totals.ledger_outage_seconds);
   return [
@@ -41,6 +53,7 @@ function listWarnings({ routers, totals }) {
     totals.worker_count === 0 && "No worker is connected.",
     totals.unavailable_segment_count > 0 && "Some streams wait, because their segment has no leader.",
     totals.degraded_segment_count + totals.missing_copy_count > 0 && "Some streams have fewer than three copies.",
+    ...listConfigWarnings(routers, differingSettings),
   ].filter(Boolean);
 }
 

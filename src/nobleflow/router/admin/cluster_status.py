@@ -1,9 +1,10 @@
 """Sums the statuses of all processes into the document of /admin/status."""
 
 import itertools
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 
-from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, RouterState, RouterStatus
+from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, RouterState, RouterStatus, SettingValue
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import count_routers, is_same_router
@@ -58,8 +59,32 @@ def build_cluster_status(
         (f"{serial:016x}" for serial in inventory_faults.missing_serials.iterate_serials()),
     )
     return ClusterStatus(
-        answering_router_id, routers, totals, stalls, list(itertools.islice(unavailable_segments, MAX_LISTED_SEGMENTS))
+        answering_router_id,
+        routers,
+        totals,
+        stalls,
+        list(itertools.islice(unavailable_segments, MAX_LISTED_SEGMENTS)),
+        differing_settings=find_differing_settings(
+            [(info.router_id, status.shared_settings) for info, status in reports if status]
+        ),
     )
+
+
+def find_differing_settings(process_settings: Iterable[tuple[str, Mapping[str, str]]]) -> list[SettingValue]:
+    """Take each process's router id and settings. A setting is compared among the processes that report it.
+
+    So a missing model differs only in `models`, and a setting that only a later release has differs nowhere.
+    """
+    router_ids: defaultdict[str, defaultdict[str, set[str]]] = defaultdict(lambda: defaultdict(set))
+    for router_id, settings in process_settings:
+        for setting, value in settings.items():
+            router_ids[setting][value].add(router_id)
+    return [
+        SettingValue(setting, value, sorted(ids))
+        for setting, ids_by_value in sorted(router_ids.items())
+        if len(ids_by_value) > 1
+        for value, ids in sorted(ids_by_value.items())
+    ]
 
 
 def estimate_quantile(bucket_counts: Sequence[int], quantile: float) -> float | None:
@@ -108,4 +133,6 @@ def _build_router_status(reports: list[ProcessReport], faults: SegmentFaults) ->
             default=REPLICA_COUNT - 1,
         ),
         versions=info.versions,
+        config_error=max((status.config_error for status in statuses), default=""),
+        restart_settings=sorted({name for status in statuses for name in status.restart_settings}),
     )

@@ -44,6 +44,17 @@ METRIC_DEFINITIONS = (
         lambda status: dict.fromkeys(status.failed_checks, 1),
         label="check",
     ),
+    Definition(
+        "config_reload_failed",
+        "1 while the configuration file or a vocabulary file cannot be applied.",
+        lambda status: bool(status.config_error),
+    ),
+    Definition(
+        "config_restart_required",
+        "1 for each changed setting that applies only after a restart.",
+        lambda status: dict.fromkeys(status.restart_settings, 1),
+        label="setting",
+    ),
     Definition("process_cpu_seconds_total", "CPU time of all threads.", lambda status: status.runtime.cpu_seconds),
     Definition("process_busy_ratio", "Busy share of the event loop.", lambda status: status.runtime.cpu_utilization),
     Definition("process_resident_bytes", "Resident memory.", lambda status: status.runtime.resident_bytes),

@@ -53,6 +53,10 @@ class ProcessStatus(Struct, kw_only=True, tag=True):
     """Of the whole router, with the processes that only keep their segments."""
     failed_checks: list[str]
     secret_versions: SecretVersions | None = None
+    shared_settings: dict[str, str] = {}
+    """The JSON value of each setting that must be equal on all routers."""
+    config_error: str = ""
+    restart_settings: list[str] = []
     load: ProcessLoad
     streams: StreamMetrics
     journal: JournalStatistics

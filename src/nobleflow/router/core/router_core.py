@@ -231,6 +231,18 @@ class RouterCore:
 
     # Events from the host.
 
+    def apply_config(self, config: CoreConfig) -> None:
+        """Adopt its `models`, whose vocabularies the storage now has, and its `max_wallet_prompt_bytes`."""
+        self._leader_context.config = config
+        self._leader_context.prompt_quota.max_bytes = config.max_wallet_prompt_bytes
+        self._vocabularies.add_model_vocabularies()
+        for segment in self._table.list_led_segments():
+            self._vocabularies.announce_vocabularies(segment.segment_id)
+        self.stream_service.update_models()
+        self._registry.set_models(config.models, self._vocabularies.get_model_vocabularies(), self._clock.monotonic())
+        self._publish_load()
+        self._send_messages()
+
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
         return self._registry.attach_worker(worker_id, connection)
 

@@ -67,8 +67,10 @@ from nobleflow.router.admin.segment_copies import describe_copy
 from nobleflow.router.admin.segment_inventory import describe_inventory
 from nobleflow.router.admin.version_routes import VersionAdminApi
 from nobleflow.router.admin.worker_list import describe_connected_workers
-from nobleflow.router.config import RouterConfig
+from nobleflow.router.config_changes import describe_shared_settings
 from nobleflow.router.core.router_core import TIMER_INTERVAL_SECONDS
+from nobleflow.router.runtime.config_channel import ConfigChannel
+from nobleflow.router.runtime.config_watcher import ConfigState
 from nobleflow.router.runtime.data_directory import DataDirectory
 from nobleflow.router.runtime.defects import guard_methods, install_exception_handlers, stop_process
 from nobleflow.router.runtime.driver import Driver
@@ -81,6 +83,7 @@ from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
 from nobleflow.router.runtime.security import monitor_ledger_certificates, reload_certificates, restore_security
 from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, EXIT_RETIRED
+from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
 
 REVOCATION_INTERVAL_SECONDS = 1.0
 DIRECTORY_INTERVAL_SECONDS = 1.0
@@ -92,7 +95,7 @@ logger = logging.getLogger(__name__)
 
 
 async def serve_process(
-    config: RouterConfig,
+    config_channel: ConfigChannel,
     process_index: int,
     log_handler: BoundedQueueHandler,
     heartbeat: Heartbeat,
@@ -101,9 +104,9 @@ async def serve_process(
     """Serve until SIGTERM, drain, and return the exit code."""
     install_exception_handlers(asyncio.get_running_loop())
     try:
-        process = RouterProcess(config, process_index, log_handler, accepted_files)
+        process = RouterProcess(config_channel, process_index, log_handler, accepted_files)
     except (FormatVersionError, ForeignDataError, OSError) as error:
-        raise ConfigError(f"cannot read data_dir={config.data_dir}: {error}") from error
+        raise ConfigError(f"cannot read data_dir={config_channel.state.config.data_dir}: {error}") from error
     heartbeat.start_beating()
     with process.loop_monitor.watch_loop():
         return await process.serve()
@@ -111,9 +114,15 @@ async def serve_process(
 
 class RouterProcess:
     def __init__(
-        self, config: RouterConfig, process_index: int, log_handler: BoundedQueueHandler, accepted_files: AcceptedFiles
+        self,
+        config_channel: ConfigChannel,
+        process_index: int,
+        log_handler: BoundedQueueHandler,
+        accepted_files: AcceptedFiles,
     ) -> None:
-        self._config = config
+        self._config_channel = config_channel
+        self._config = config = config_channel.state.config
+        self._shared_settings = describe_shared_settings(config, config_channel.state.vocabularies)
         self._log_handler = log_handler
         self._process_index = process_index
         self._cluster_version = load_cluster_version(Path(config.data_dir))
@@ -148,11 +157,13 @@ class RouterProcess:
         )
         self._progress_file = directory / "ledger-progress"
         self._ledger.commit_counts = read_progress(self._progress_file)
+        self._vocabularies = VocabularyFiles(config_channel.state.vocabularies, directory / "vocabularies")
         self._driver = Driver(
             config=config,
             info=self._info,
             security=security,
             members_file=directory / "members.json",
+            vocabularies=self._vocabularies,
             storage=self._storage,
             ledger=self._ledger,
             cluster_version=self._cluster_version,
@@ -218,6 +229,7 @@ class RouterProcess:
             partial(self._secrets_sync.follow_file, Path(config.secrets_file)),
             self._secrets_sync.follow_peers,
             run_collections,
+            partial(self._config_channel.follow_states, self._apply_config),
             partial(reload_certificates, config, self._security, self._accepted_files, self._use_public_certificate),
             self._repeat_revocations,
             self._revocation_sync.follow_peers,
@@ -270,6 +282,19 @@ class RouterProcess:
         has_resigned = await self._resign(remaining_seconds)
         await self._api_server.stop()
         return 0 if has_finished_responses and has_resigned else 1
+
+    async def _apply_config(self, state: ConfigState) -> None:
+        """The API and the core change in one step, after the vocabularies are on the disk."""
+        await asyncio.to_thread(self._vocabularies.write_vocabularies, state.vocabularies.values())
+        self._config = config = state.config
+        self._shared_settings = describe_shared_settings(config, state.vocabularies)
+        self._vocabularies.by_model = state.vocabularies
+        self._core.apply_config(config)
+        self._api_context.models, self._api_context.cors_origins = config.models, config.cors_origins
+        self._api_server.set_limits(
+            config.max_request_bytes, config.request_timeout_seconds, config.idle_timeout_seconds
+        )
+        logging.getLogger().setLevel(config.log_level.upper())
 
     def _use_public_certificate(self) -> None:
         for connections in (self._driver.client_connections, self._driver.worker_connections):
@@ -442,6 +467,9 @@ class RouterProcess:
             process_count=len(self._process_indexes),
             failed_checks=failed_checks,
             secret_versions=self._secrets_sync.file_versions,
+            shared_settings=self._shared_settings,
+            config_error=self._config_channel.state.error,
+            restart_settings=self._config_channel.state.restart_settings,
             load=self._core.get_load(),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),

@@ -14,8 +14,9 @@ from nobleflow.network.heartbeat import Heartbeat
 from nobleflow.network.listener import create_listener
 from nobleflow.network.logs import configure_logging
 from nobleflow.network.version_file import load_cluster_version
-from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_sources import list_unknown_variables
+from nobleflow.router.runtime.config_channel import ConfigChannel
+from nobleflow.router.runtime.config_watcher import ConfigWatcher
 from nobleflow.router.runtime.data_directory import DataDirectory
 from nobleflow.router.runtime.process import serve_process
 from nobleflow.router.runtime.security import list_certificate_files, load_security
@@ -27,8 +28,9 @@ EXIT_TIMEOUT_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
-def run_router(config: RouterConfig) -> int:
+def run_router(watcher: ConfigWatcher) -> int:
     """Run until a stop signal, and return the exit code."""
+    config = watcher.state.config
     configure_logging(config.log_level, router_id=config.router_id)
     for variable in list_unknown_variables(os.environ):
         logger.warning("environment variable is not a router setting", extra={"variable": variable})
@@ -47,10 +49,20 @@ def run_router(config: RouterConfig) -> int:
         logger.info("router starting", extra={"url": config.get_client_url(), "processes": config.processes})
         stop_timeout_seconds = config.drain_timeout_seconds + config.drain_answer_timeout_seconds + EXIT_TIMEOUT_SECONDS
         list_indexes = partial(directory.list_process_indexes, config.processes)
-        return Supervisor(list_indexes, partial(_run_process, config, accepted_files), stop_timeout_seconds).run()
+        channel = ConfigChannel(watcher.state)
+        run_process = partial(_run_process, channel, accepted_files)
+        return Supervisor(list_indexes, run_process, stop_timeout_seconds).run(partial(_check_config, watcher, channel))
 
 
-def _run_process(config: RouterConfig, accepted_files: AcceptedFiles, process_index: int, heartbeat: Heartbeat) -> int:
+def _check_config(watcher: ConfigWatcher, channel: ConfigChannel) -> None:
+    if watcher.check_files():
+        channel.publish_state(watcher.state)
+
+
+def _run_process(
+    channel: ConfigChannel, accepted_files: AcceptedFiles, process_index: int, heartbeat: Heartbeat
+) -> int:
+    config = channel.state.config
     pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
-    return run_event_loop(serve_process(config, process_index, log_handler, heartbeat, accepted_files))
+    return run_event_loop(serve_process(channel, process_index, log_handler, heartbeat, accepted_files))

@@ -47,7 +47,7 @@ class Supervisor:
         self._next_start_times: dict[int, float] = {}
         self._stop_signal_count = 0
 
-    def run(self) -> int:
+    def run(self, check_config: Callable[[], None] = lambda: None) -> int:
         """Return the exit code after a stop signal, or after a configuration error at the router's start."""
         signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)
         try:
@@ -63,6 +63,7 @@ class Supervisor:
                         return EXIT_CONFIG_ERROR
                     initial_indexes.discard(process_index)
                 self._start_missing_children()
+                check_config()
         finally:
             for child in self._children.values():
                 child.kill()

@@ -2,7 +2,7 @@
 
 import logging
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -28,10 +28,10 @@ def read_model_vocabulary(model: ModelConfig) -> Vocabulary:
 
 
 class VocabularyFiles:
-    """Implements VocabularyStorage. Only the constructor waits for the disk."""
+    """Implements VocabularyStorage. Only the constructor and `write_vocabularies` wait for the disk."""
 
-    def __init__(self, models: Iterable[ModelConfig], directory: Path) -> None:
-        self.by_model = {model.name: read_model_vocabulary(model) for model in models}
+    def __init__(self, by_model: Mapping[str, Vocabulary], directory: Path) -> None:
+        self.by_model = by_model
         self.saved: dict[bytes, Vocabulary] = {}
         self._directory = directory
         self._writer: threading.Thread | None = None
@@ -45,7 +45,10 @@ class VocabularyFiles:
             except OSError as error:  # The file may be intact, and the only copy.
                 error.filename = str(path)
                 raise
-        for vocabulary in self.by_model.values():
+        self.write_vocabularies(by_model.values())
+
+    def write_vocabularies(self, vocabularies: Iterable[Vocabulary]) -> None:
+        for vocabulary in vocabularies:
             if vocabulary.digest not in self.saved:
                 self._write_file(vocabulary)
 

@@ -69,7 +69,9 @@ class SlotHolds:
         is_wallet_denied = (pool_key, request.wallet_id) in self._denied_wallets
         if not is_wallet_denied and (pool_key, _ALL_WALLETS) not in self._denied_wallets:
             return False
-        denial = self._directory.local_pools[pool_key].check_share(request.wallet_id, Priority.ADMISSION, now)
+        if (pool := self._directory.local_pools.get(pool_key)) is None:
+            return False  # `models` has changed while the request waited.
+        denial = pool.check_share(request.wallet_id, Priority.ADMISSION, now)
         return denial is not None and (is_wallet_denied or denial != "below_share")
 
     def start_hold(self, receipt: str, request: NewStream, now: float) -> None:

@@ -1,6 +1,6 @@
 """The workers connected to this process. It lends their slots to stream leaders, here or in other processes."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import islice
 from random import Random
 
@@ -78,22 +78,16 @@ class WorkerRegistry:
         self._config = context.config
         self._info = info
         self._random = random
-        self._pool_keys = {
-            model.name: build_pool_key(model.name, vocabularies[model.name].digest + model.compute_fingerprint_digest())
-            for model in self._config.models
-        }
-        self.pools = {
-            key: WorkerPool(self._config, model, info.process_id, context.ingress.workers, key)
-            for model, key in zip(self._config.models, self._pool_keys.values(), strict=True)
-        }
+        self._membership = membership
+        self._models: Sequence[ModelConfig] = ()
+        self._pool_keys: dict[str, str] = {}
+        self.pools: dict[str, WorkerPool] = {}
         self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
         """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
         self._guests = UnservedModelWorkers(membership, context.histories, self.move_worker, random)
         self.directory = PoolDirectory(self.pools, membership)
-        self._router_urls = {
-            pool: RouterUrls(info, membership, pool.key or None, random)
-            for pool in (*self.pools.values(), self._guest_pool)
-        }
+        self._router_urls = {self._guest_pool: RouterUrls(info, membership, None, random)}
+        """Also of the pools of removed models, whose workers are guests."""
         self._evacuation = Evacuation(context, membership, reachability, self.move_worker, self._get_session)
         self._silences = SilenceReview()
         self.sessions: dict[str, WorkerSession] = {}
@@ -101,6 +95,45 @@ class WorkerRegistry:
         self.is_in_minority = False
         """This process reaches neither the ledger nor most routers, and its side has no open stream."""
         self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
+        self.set_models(self._config.models, vocabularies, context.clock.monotonic())
+
+    # Models.
+
+    def set_models(self, models: Sequence[ModelConfig], vocabularies: Mapping[str, Vocabulary], now: float) -> None:
+        """Give each connected worker the role that a new `Hello` would, without interrupting its jobs."""
+        previous_pools, self._models = list(self.pools.values()), models
+        pools = [self._open_pool(model, vocabularies[model.name], now) for model in models]
+        self._pool_keys = {pool.model.name: pool.key for pool in pools}
+        self.pools.clear()  # The directory shares it.
+        self.pools.update({pool.key: pool for pool in pools})
+        for pool in previous_pools:
+            if pool not in pools:
+                pool.demand.clear()
+                for worker in pool.workers:
+                    self._guests.add_session(
+                        self.sessions[worker.worker_id], pool.model.name, pool.model.fingerprint, now
+                    )
+        for pool in list(self._router_urls):
+            if not (pool.workers or pool in pools or pool is self._guest_pool):
+                del self._router_urls[pool]
+
+    def _open_pool(self, model: ModelConfig, vocabulary: Vocabulary, now: float) -> WorkerPool:
+        """A pool lasts as long as the name and the fingerprint, which are all that its workers have declared."""
+        pools = {(pool.model.name, pool.model.fingerprint): pool for pool in self._router_urls}
+        pool = pools.get((model.name, model.fingerprint)) or WorkerPool(
+            self._config, model, self._info.process_id, self._context.ingress.workers
+        )
+        pool.model = model
+        if pool.key != (key := build_pool_key(model.name, vocabulary.digest + model.compute_fingerprint_digest())):
+            pool.key = key
+            pool.demand.clear()  # Its streams withdraw it under the previous key.
+            self._router_urls[pool] = RouterUrls(self._info, self._membership, key, self._random)
+        for session in self._guests.list_sessions(model):
+            if session.pool is pool:
+                self._guests.remove_session(session)
+            else:
+                self.move_worker(session, self._info.worker_url, now)
+        return pool
 
     # Connections.
 
@@ -108,7 +141,7 @@ class WorkerRegistry:
         return FrameDispatcher(self, self._context, worker_id, connection)
 
     def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected:
-        model_rejection = check_model(hello, self._config.models)
+        model_rejection = check_model(hello, self._models)
         if model_rejection and not any(status.epoch for status in hello.jobs):
             return model_rejection
         if not self.accepts_workers:
@@ -120,7 +153,7 @@ class WorkerRegistry:
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
         pool.add_worker(session.worker, now)
         if model_rejection:
-            self._guests.add_session(session, hello, now)
+            self._guests.add_session(session, hello.model, hello.model_fingerprint, now)
         if now < session.worker.history.quarantined_until:
             session.suspend_offers(session.worker.history.quarantined_until)
         self._send_welcome(session)

@@ -6,8 +6,7 @@ from random import Random
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.pool_load import matches_pool_key
-from nobleflow.protocol.generation import compute_fingerprint_digest
-from nobleflow.protocol.worker import Hello
+from nobleflow.protocol.generation import ModelConfig, compute_fingerprint_digest
 from nobleflow.scheduling.trust.history import HistoryTable
 from nobleflow.scheduling.workers.evacuation import WorkerMover
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -47,12 +46,16 @@ class UnservedModelWorkers:
         """Those whose last move is not known to have succeeded."""
         membership.subscribe_to_topic(_ARRIVAL_TOPIC, lambda payload: self._complete_move(payload.decode()))
 
-    def add_session(self, session: WorkerSession, hello: Hello, now: float) -> None:
-        digest = compute_fingerprint_digest(hello.model_fingerprint)
-        self._guests[session] = _Guest(hello.model, digest, now + _IDLE_SECONDS, now + _FIRST_SEARCH_SECONDS)
+    def add_session(self, session: WorkerSession, model: str, fingerprint: str, now: float) -> None:
+        digest = compute_fingerprint_digest(fingerprint)
+        self._guests[session] = _Guest(model, digest, now + _IDLE_SECONDS, now + _FIRST_SEARCH_SECONDS)
 
     def remove_session(self, session: WorkerSession) -> None:
         self._guests.pop(session, None)
+
+    def list_sessions(self, model: ModelConfig) -> list[WorkerSession]:
+        key = model.name, model.compute_fingerprint_digest()
+        return [session for session, guest in self._guests.items() if (guest.model, guest.fingerprint_digest) == key]
 
     def check_sessions(self, sessions: Mapping[str, WorkerSession], now: float) -> list[WorkerSession]:
         """Move busy guests to routers that can offer their free slots. Return the idle ones, which must be closed."""

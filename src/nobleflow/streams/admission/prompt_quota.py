@@ -18,7 +18,7 @@ class PromptQuota:
     """Counts the streams that this process leads or has ended."""
 
     def __init__(self, max_bytes: int, retention_seconds: float) -> None:
-        self._max_bytes = max_bytes
+        self.max_bytes = max_bytes
         self._retention_seconds = retention_seconds
         self._unread_bytes: Counter[str] = Counter()
         self._stored_bytes: Counter[str] = Counter()
@@ -26,13 +26,13 @@ class PromptQuota:
         """Expiry time, wallet id and counted bytes, oldest first."""
 
     def check_request(self, request: NewStream) -> RequestError | None:
-        if self._unread_bytes.get(request.wallet_id, 0) >= self._max_bytes:
+        if self._unread_bytes.get(request.wallet_id, 0) >= self.max_bytes:
             reason = "in streams without a reader; resume or cancel them"
-        elif request.keeps_prompt and self._stored_bytes[request.wallet_id] >= self._max_bytes:
+        elif request.keeps_prompt and self._stored_bytes[request.wallet_id] >= self.max_bytes:
             reason = "in stored prompts; send store=false"
         else:
             return None
-        return RequestError("overloaded", f"the wallet has reached max_wallet_prompt_bytes={self._max_bytes} {reason}")
+        return RequestError("overloaded", f"the wallet has reached max_wallet_prompt_bytes={self.max_bytes} {reason}")
 
     def count_unread_stream(self, request: NewStream, sign: int) -> None:
         size_bytes = len(request.generation_request) + STREAM_OVERHEAD_BYTES

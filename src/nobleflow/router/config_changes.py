@@ -1,0 +1,42 @@
+"""Which settings a running router can change, and which must be equal on all routers."""
+
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from nobleflow.protocol.vocabulary import Vocabulary
+from nobleflow.router.config import RouterConfig
+
+RELOADABLE_SETTINGS = (
+    "models",
+    "simulate",
+    "cors_origins",
+    "max_request_bytes",
+    "request_timeout_seconds",
+    "idle_timeout_seconds",
+    "max_wallet_prompt_bytes",
+    "log_level",
+)
+SHARED_LIMITS = ("max_request_bytes", "max_wallet_prompt_bytes", "resume_window_seconds", "retention_seconds")
+"""A client that fails over would notice a difference in these, as in `models` and `cors_origins`."""
+
+
+def merge_reloadable_settings(running: RouterConfig, loaded: RouterConfig) -> RouterConfig:
+    return replace(running, **{name: getattr(loaded, name) for name in RELOADABLE_SETTINGS})
+
+
+def list_changed_settings(old: RouterConfig, new: RouterConfig) -> list[str]:
+    return [name for name, value in asdict(old).items() if getattr(new, name) != value]
+
+
+def describe_shared_settings(config: RouterConfig, vocabularies: Mapping[str, Vocabulary]) -> dict[str, str]:
+    """Return the JSON value of each setting that must be equal. Neither a list's order nor a file's path counts."""
+    values: dict[str, object] = {name: getattr(config, name) for name in SHARED_LIMITS}
+    values["cors_origins"] = sorted(set(config.cors_origins))
+    values["models"] = sorted(model.name for model in config.models)
+    for model in config.models:
+        fields = asdict(model) | {"vocabulary": vocabularies[model.name].digest.hex()}
+        del fields["name"], fields["vocabulary_file"]
+        values |= {f"models.{model.name}.{name}": value for name, value in fields.items()}
+    return {name: msgspec.json.encode(value, order="deterministic").decode() for name, value in values.items()}
