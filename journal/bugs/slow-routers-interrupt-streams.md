@@ -11,15 +11,17 @@ without an epoch. The logs had 239 stalls of the event loops and 30 quarantines 
 own router, and the load process, which runs all workers, was itself 1.1 to 2.7 s late during the whole episode. The report did not show that, because the
 episode was in the warm-up. A history records `Accepted` when the agent sends it, and the injected network delay then waits for the same late loop.
 
-The same workload and seed at scale 0.005, with cycles of SIGSTOP and SIGCONT for 25 s, one run each:
+The same workload and seed at scale 0.005, with cycles of SIGSTOP and SIGCONT for 25 s, with one number for each run:
 
 | Stopped processes | Stop / run | Code | Router stalls | Longest lag of the workers | Interrupted | Quarantines |
 |---|---|---|---|---|---|---|
 | Routers | 250 / 15 ms | Before | 263 | 0.03 s | 0 | 0 |
 | Routers | 120 / 2 ms | Before | 54 | 0.09 s | 0 | 0 |
 | Workers | 250 / 12 ms | Before | 4 | 20.6 s | 42 | 11 |
-| Both | 250 / 25 ms | Before | 203 | 4.0 s | 13 | 25 |
-| Both | 250 / 25 ms | After | 197 | 4.9 s | 0 | 0 |
+| Both | 250 / 25 ms | Before | 203, 131, 175, 185 | 4.0, 6.4, 7.1, 4.7 s | 13, 0, 7, 8 | 25, 0, 2, 10 |
+| Both | 250 / 25 ms | After | 197, 143, 159, 195 | 4.9, 7.3, 5.6, 5.4 s | 0, 0, 0, 0 | 0, 0, 0, 0 |
+
+The second pair of runs shared its cores with other tests. `bench` marks a run with such lag as invalid, but still checks its history.
 
 So slow routers alone did not cause it, and slow workers alone can. The simulator agrees: no loop of 0.2 to 1.7 s per iteration, and no link delay up to 2.5 s,
 interrupted a stream whose workers answered at once.
