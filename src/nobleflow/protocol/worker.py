@@ -15,7 +15,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from nobleflow.protocol.generation import FingerprintParts, FinishReason, GenerationRequest, ModelConfig
+from nobleflow.protocol.generation import ChatMessage, FingerprintParts, FinishReason, ModelConfig
 
 PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
@@ -301,7 +301,14 @@ _PHRASE_BOUNDARY = re.compile(r"[\t-\r!-@\[-`{-~\u060c\u06d4\u0964\u3001\u3002\u
 _BLOCK_LENGTH = 768
 """A word of twice this length covers a block. 27,000 letters overflow a stack of 8 MiB, so 1,700 one of 512 KiB."""
 
-_decode_request = msgspec.msgpack.Decoder(GenerationRequest).decode
+
+class _RequestMessages(Struct, gc=False):
+    """The text of a `GenerationRequest`. The decoder skips `prompt_token_ids`, and creates no object for them."""
+
+    messages: list[ChatMessage] | None = None
+
+
+_decode_messages = msgspec.msgpack.Decoder(_RequestMessages).decode
 _encode_msgpack = msgspec.msgpack.Encoder().encode
 decode_control_frame = msgspec.msgpack.Decoder(ControlFrame).decode
 decode_router_frame = msgspec.msgpack.Decoder(RouterFrame).decode
@@ -316,7 +323,7 @@ def is_long_request(encoded_request: bytes | msgspec.Raw) -> bool:
     if not _BLOCK_LENGTH < len(encoded_request) <= _MAX_SHORT_REQUEST_BYTES:
         return len(encoded_request) > _MAX_SHORT_REQUEST_BYTES
     try:
-        text = "".join(message.content for message in _decode_request(encoded_request).messages or ())
+        text = "".join(message.content for message in _decode_messages(encoded_request).messages or ())
     except (msgspec.DecodeError, UnicodeDecodeError):
         return False  # Workers refuse it before they tokenize.
     blocks = (text[end - _BLOCK_LENGTH : end] for end in range(_BLOCK_LENGTH, len(text) + 1, _BLOCK_LENGTH))

@@ -1,5 +1,7 @@
 """Which prompts need a permit."""
 
+import tracemalloc
+
 import msgspec
 import pytest
 
@@ -31,3 +33,15 @@ def test_ordinary_chat_needs_no_permit(line):
 
 def test_letters_with_only_single_spaces_need_a_permit():
     assert is_long_request(encode_request("aaaaa " * 300))
+
+
+def test_check_of_a_prompt_of_token_ids_allocates_no_list_of_them():
+    token_ids = list(range(1000, 6000))
+    request = msgspec.msgpack.encode(GenerationRequest(prompt_token_ids=token_ids))
+    tracemalloc.start()
+    try:
+        assert not is_long_request(request)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 8 * len(token_ids)
