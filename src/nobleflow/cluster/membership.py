@@ -3,7 +3,7 @@
 In each round a process sends every heartbeat that it knows to one of its four targets.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 from random import Random
 from typing import Protocol
@@ -81,6 +81,8 @@ class Membership(MemberView):
         self._announcements = AnnouncementQueue(random)
         self.announce_to_peers = self._announcements.announce_to_peers
         self.subscribe_to_topic = self._announcements.subscribe_to_topic
+        self._get_digest: Callable[[], int] = lambda: 0
+        self._handle_digest_mismatch: Callable[[ProcessId], None] = lambda _: None
         self._next_round_time = self._next_probe_time = now = clock.monotonic()
         self._saved_members = [member for member in saved_members if member.process_id != info.process_id]
         self._add_boots(self._saved_members, now - FAILURE_TIMEOUT_SECONDS)
@@ -93,6 +95,13 @@ class Membership(MemberView):
         self.congestion = CongestionMonitor()
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
+
+    def watch_digest(self, get_digest: Callable[[], int], handle_mismatch: Callable[[ProcessId], None]) -> None:
+        """Send `get_digest()` in every round, and pass each sender of another digest to `handle_mismatch`.
+
+        Unlike an announcement, a mismatch repeats until it is repaired, so it outlasts a restart or a partition.
+        """
+        self._get_digest, self._handle_digest_mismatch = get_digest, handle_mismatch
 
     def retire_router(self, router_id: str) -> None:
         process_ids = [key for key, member in self._members.items() if member.info.router_id == router_id]
@@ -135,6 +144,8 @@ class Membership(MemberView):
                 # Its clock may be behind the version of its previous boot, which it must learn to exceed.
                 self._host.send_membership_message(sender, MemberRecords([], self._build_heartbeats([sender])))
             self._announcements.receive_announcements(message.announcements)
+            if message.digest not in (None, self._get_digest()):
+                self._handle_digest_mismatch(sender)
         elif isinstance(message, GossipRequest):
             self._host.send_membership_message(sender, Gossip(self._build_heartbeats()))
         elif isinstance(message, MemberQuery):
@@ -162,7 +173,7 @@ class Membership(MemberView):
             # A tick that is longer than a round sends two.
             round_seconds = CYCLE_SECONDS / len(topology.gossip_indexes)
             self._next_round_time = max(now - round_seconds / 2, self._next_round_time + round_seconds)
-            gossip = Gossip(self._build_heartbeats(), self._announcements.take_round())
+            gossip = Gossip(self._build_heartbeats(), self._announcements.take_round(), self._get_digest())
             self._host.send_membership_message(self._select_target(topology, now), gossip)
             self._query_late_heartbeats(now - QUERY_TIMEOUT_SHARE * timeout_seconds)
 

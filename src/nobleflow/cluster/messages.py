@@ -47,6 +47,8 @@ class Announcement(Struct, array_like=True, gc=False):
 class Gossip(Struct, array_like=True, gc=False, tag="gossip"):
     heartbeats: Heartbeats
     announcements: list[Announcement] = []
+    digest: int | None = None
+    """Of the sender's copy of a set that every process must have. Only the periodic rounds carry it."""
 
 
 class GossipRequest(Struct, array_like=True, gc=False, tag="gossip_request"):

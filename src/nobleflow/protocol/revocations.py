@@ -42,6 +42,8 @@ class RevocationList:
         self.entries: list[RevocationEntry] = []
         self.digest = 0
         """Equal for equal sets of entries."""
+        self.renewal_digest = 0
+        """The same for the entries of kind `renewed`, which the ledger does not have."""
         self.confirmed_at = -inf
         """The latest monotonic time at which the list is known to have been complete."""
         self.is_awaiting_secrets = False
@@ -90,7 +92,8 @@ class RevocationList:
                 continue
             self._entry_set.add(entry)
             self.entries.append(entry)
-            self.digest ^= int.from_bytes(hashlib.blake2s(" ".join(entry).encode(), digest_size=8).digest())
+            entry_digest = int.from_bytes(hashlib.blake2s(" ".join(entry).encode(), digest_size=8).digest())
+            self.digest ^= entry_digest
             kind, account_id, credential_id = entry
             if kind == "key":
                 self._key_digests.add(compute_key_digest(account_id, credential_id))
@@ -99,6 +102,8 @@ class RevocationList:
                 self.handle_retirement()
             elif kind == "segment":
                 self.released_segment_ids.add(bytes.fromhex(account_id))
+            elif kind == "renewed":
+                self.renewal_digest ^= entry_digest
             elif kind == "issued":
                 self._issued_ids.setdefault(account_id, []).append(credential_id)
 

@@ -200,6 +200,38 @@ def test_announcement_reaches_every_other_process_once() -> None:
     assert payloads == {sender: [], **{process: [b"news"] for process in others}}
 
 
+def test_digest_mismatches_spread_a_set_to_every_process_and_then_end() -> None:
+    cluster = start_converged_cluster(16, 2)
+    digests: dict[int, int] = {}
+    mismatches = []
+
+    def watch_digest(process) -> None:
+        process_id = process.membership.get_own_record().info.process_id
+        digests[process_id] = 0
+
+        def pull_entries(sender_id: int) -> None:
+            mismatches.append(sender_id)
+            digests[process_id] |= digests[sender_id]
+
+        process.membership.watch_digest(lambda: digests[process_id], pull_entries)
+
+    for process in cluster.processes.values():
+        watch_digest(process)
+    cluster.advance_time(1)
+    assert not mismatches
+
+    digests[min(digests)], digests[max(digests)] = 0b01, 0b10
+    cluster.advance_time(1)
+    assert set(digests.values()) == {0b11}
+
+    watch_digest(cluster.processes["r2:0"])  # It has lost its copy, and no other process has a new entry.
+    cluster.advance_time(1)
+    assert set(digests.values()) == {0b11}
+    mismatches.clear()
+    cluster.advance_time(1)
+    assert not mismatches
+
+
 def test_router_that_moves_to_another_address_joins_although_its_clock_is_behind() -> None:
     cluster = start_converged_cluster(3)
     del cluster.processes["r2:0"]

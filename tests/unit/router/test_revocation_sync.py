@@ -1,5 +1,6 @@
 """A router's revocation list survives a restart and a restore of the ledger, and passes between routers."""
 
+import asyncio
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -8,6 +9,7 @@ from nobleflow.protocol.credentials import WorkerCredential, generate_secrets
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS, Revocations
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.router.runtime.revocation_sync import RevocationSync
+from tests.support.waiting import wait_until
 
 SECRETS = generate_secrets()
 
@@ -23,6 +25,9 @@ class Router:
 
     def list_peers(self) -> list[SimpleNamespace]:
         return [SimpleNamespace(info=self.peer.info, is_alive=True, is_retired=False)]
+
+    def watch_digest(self, get_digest, handle_mismatch) -> None:
+        self.get_digest, self.handle_mismatch = get_digest, handle_mismatch
 
     async def call_processes(self, process_ids, request):
         return [self.peer.sync.answer_pull(request)]
@@ -41,6 +46,24 @@ async def test_router_without_the_ledger_pulls_every_page_from_a_peer(tmp_path: 
         await router.sync.pull_from_routers()
         assert all(router.revocations.is_key_revoked(*key) for key in page)
     assert router.revocations.confirmed_at > 0
+
+
+async def test_digest_mismatches_pull_every_renewal_and_no_other_entry(tmp_path: Path) -> None:
+    peer = Router(tmp_path / "peer")
+    router = Router(tmp_path / "router", peer)
+    renewals = [("renewed", f"worker-{index}", "secret") for index in range(MAX_BULK_ITEMS + 1)]
+    peer.revocations.add_entries([("key", "alice", "key"), *renewals])
+    task = asyncio.create_task(router.sync.follow_renewals())
+    await wait_until(lambda: hasattr(router, "get_digest"))
+
+    def receive_gossip() -> bool:
+        if is_different := router.get_digest() != peer.revocations.renewal_digest:
+            router.handle_mismatch(peer.info.process_id)
+        return is_different
+
+    await wait_until(lambda: not receive_gossip())
+    task.cancel()
+    assert router.revocations.entries == renewals
 
 
 async def test_only_an_intact_file_lets_restarted_routers_confirm_each_other(tmp_path: Path) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 import zlib
 from math import inf
@@ -10,7 +9,8 @@ from pathlib import Path
 
 import msgspec
 
-from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.membership import Membership
 from nobleflow.network.files import replace_file
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS
@@ -20,14 +20,13 @@ from nobleflow.router.admin.peer_calls import PeerCaller, PullRevocations, Revoc
 SYNC_INTERVAL_SECONDS = 0.25
 LEDGER_SILENCE_SECONDS = 0.6
 """The other routers are asked while the ledger's last confirmation is older than this."""
-_RENEWAL_PEER_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
 
 class RevocationSync:
     def __init__(
-        self, revocations: RevocationList, path: Path, info: ProcessInfo, membership: MembershipView, caller: PeerCaller
+        self, revocations: RevocationList, path: Path, info: ProcessInfo, membership: Membership, caller: PeerCaller
     ) -> None:
         self._revocations = revocations
         self._path = path
@@ -69,12 +68,21 @@ class RevocationSync:
                 await self.pull_from_routers()
 
     async def follow_renewals(self) -> None:
-        """The ledger does not know them, so they spread from each worker's process by gossip."""
+        """The ledger does not know them, so a process pulls them from each peer whose gossip has another digest."""
+        peer_ids: set[ProcessId] = set()
+        has_mismatch = asyncio.Event()
+
+        def record_mismatch(process_id: ProcessId) -> None:
+            peer_ids.add(process_id)
+            has_mismatch.set()
+
+        self._membership.watch_digest(lambda: self._revocations.renewal_digest, record_mismatch)
         while True:
-            await asyncio.sleep(SYNC_INTERVAL_SECONDS)
-            peer_ids = [peer.info.process_id for peer in self._membership.list_peers() if peer.is_alive]
-            peer_ids = random.sample(peer_ids, min(len(peer_ids), _RENEWAL_PEER_COUNT))
-            await asyncio.gather(*map(self._pull_renewals, peer_ids))
+            await has_mismatch.wait()
+            pulls = asyncio.gather(*map(self._pull_renewals, peer_ids))
+            peer_ids.clear()
+            has_mismatch.clear()
+            await pulls
 
     async def _pull_renewals(self, process_id: ProcessId) -> None:
         request = PullRevocations(*self._renewal_cursors.get(process_id, (0, 0)), self._revocations.digest)
