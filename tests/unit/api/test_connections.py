@@ -286,6 +286,34 @@ async def test_slow_reader_that_is_sent_away_does_not_delay_the_exit(api: Api) -
         await wait_until(lambda: not api.server.has_unfinished_response())
 
 
+@pytest.mark.parametrize("version", ["1.0", "1.1"])
+async def test_unacknowledged_probe_is_repeated_in_a_second_segment_and_proves_nothing(api: Api, version: str) -> None:
+    with await connect_socket(api, build_request("/v1/chat/completions", version)) as client_socket:
+        stream = await wait_for_reader(api)
+        (connection,) = api.server.connections
+        written_bytes, callback = connection.transport.count_written_bytes(), Mock()
+        drop_incoming_packets(client_socket)
+        stream.readers[0].sink.verify_client(callback)
+        assert len(connection.transport.write_queue) == 1
+        await wait_until(lambda: connection.transport.count_written_bytes() == written_bytes + 2)
+        await wait_until(lambda: not stream.readers)
+    callback.assert_not_called()
+
+
+@pytest.mark.parametrize("version", ["1.0", "1.1"])
+async def test_repeated_probes_use_no_byte_of_other_probes_and_keep_the_status_line(api: Api, version: str) -> None:
+    request = build_request("/v1/chat/completions", version).replace(b"Host:", b"Connection: close\r\nHost:")
+    with await connect_socket(api, request) as client_socket:
+        stream = await wait_for_reader(api)
+        (connection,) = api.server.connections
+        for _ in b"HTTP/1.":
+            assert connection.write_probe()
+            connection.repeat_probe()
+        assert not connection.write_probe()
+        stream.fail_readers()
+        assert re.match(rb"HTTP/%s \d{3} " % version.encode(), await read_until_closed(client_socket))
+
+
 async def test_verification_without_a_probe_byte_waits_for_a_tcp_keepalive(api: Api) -> None:
     with await connect_socket(api, build_request("/v1/chat/completions")) as client_socket:
         stream = await wait_for_reader(api)
@@ -294,7 +322,7 @@ async def test_verification_without_a_probe_byte_waits_for_a_tcp_keepalive(api: 
             sink.verify_client(is_verified.set)
             await wait_until(is_verified.is_set)
             is_verified.clear()
-        assert client_socket.recv(100) == b"HTTP/1."
+        assert client_socket.recv(100) in (b"HTTP/1.", b"HTTP/1.1", b"HTTP/1.1 ")  # With up to two repeated probes.
 
         drop_incoming_packets(client_socket)
         sink.verify_client(is_verified.set)

@@ -23,8 +23,10 @@ MAX_ALERT_DELAY_SECONDS = 0.1
 
 _PROBE_DELAYS_SECONDS = (0.03, 0.1, 0.3, 1.0, 5.0)
 """A TCP proxy passes a reset on only after further writes."""
-_RESPONSE_PREFIX = b"HTTP/1."
-"""Every status line starts with these bytes: one for each probe of a half-close, and one for the verification."""
+_PROBE_PREFIX_BYTES = len(b"HTTP/1.")
+"""Bytes of the status line that may be sent early: one for each probe of a half-close, and one for the verification."""
+_MAX_PREFIX_BYTES = len(b"HTTP/1.1 ")
+"""The limit with repeated probes, so that those use up no byte of the others."""
 _MAX_WAITING_BYTES = 64 << 10
 """Reading pauses at this much unparsed input, and parsing at this much unsent output."""
 _UNKNOWN_SIZE = sys.maxsize
@@ -77,6 +79,7 @@ class ClientConnection:
         "_keepalive",
         "_keeps_connection",
         "_owner",
+        "_prefix_limit_bytes",
         "_response_offset",
         "_sent_prefix_bytes",
         "_task",
@@ -104,6 +107,7 @@ class ClientConnection:
         self._keepalive = b""
         """Of the response that has been started."""
         self._sent_prefix_bytes = 0
+        self._prefix_limit_bytes = _PROBE_PREFIX_BYTES
         self._response_offset: int | None = None
         """The bytes that precede the response that has been started, unless its client had half-closed by then."""
         self._awaits_fin = self._is_resumable = False
@@ -202,12 +206,21 @@ class ClientConnection:
         """Write bytes that do not change the response. Return False if there are none left before its head."""
         if self._keepalive:
             self.transport.write(self._keepalive)
-        elif self._sent_prefix_bytes < len(_RESPONSE_PREFIX):
+        elif self._head is not None and self._sent_prefix_bytes < self._prefix_limit_bytes:
+            prefix = b"HTTP/1.%d " % self._head.is_http_1_1
             self._sent_prefix_bytes += 1
-            self.transport.write(_RESPONSE_PREFIX[self._sent_prefix_bytes - 1 : self._sent_prefix_bytes])
+            self.transport.write(prefix[self._sent_prefix_bytes - 1 : self._sent_prefix_bytes])
         else:
             return False
         return True
+
+    def repeat_probe(self) -> None:
+        """Write a further probe, unless it would reduce the number of those that `write_probe` can still write."""
+        if self._keepalive:
+            self.write_probe()
+        elif self._head is not None and self._prefix_limit_bytes < _MAX_PREFIX_BYTES:
+            self._prefix_limit_bytes += 1
+            self.write_probe()
 
     def send_response(self, response: Response) -> None:
         assert self._head is not None
@@ -368,6 +381,7 @@ class ClientConnection:
         hides_next_request = self._head.content_length is None or self._head.expects_continue
         self._keeps_connection &= response.keeps_connection and not (self._unread_body_bytes and hides_next_request)
         sent_bytes, self._sent_prefix_bytes = self._sent_prefix_bytes, 0
+        self._prefix_limit_bytes = _PROBE_PREFIX_BYTES
         return encode_response_head(
             response.status,
             response.headers,

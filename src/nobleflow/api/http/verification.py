@@ -46,4 +46,7 @@ class ClientVerification:
         if is_acknowledged and not connection.compute_reset_wait_seconds():
             self._callback()
         else:
+            if delay_seconds == _MIN_POLL_SECONDS and not is_acknowledged and self._keepalive_required_after is None:
+                # Linux delays the ACK of one small segment by 40 ms, but not that of two, once the client reads them.
+                connection.repeat_probe()
             self._schedule_poll(min(_POLL_BACKOFF_FACTOR * delay_seconds, _MAX_POLL_SECONDS))
