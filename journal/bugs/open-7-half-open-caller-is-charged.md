@@ -38,8 +38,8 @@ arrives", which cannot be restored.
 
 ## Cost
 
-A non-streaming response waits for one more round trip to its client, and for a delayed ACK, which takes 40 ms on Linux.
-Not measured. A background request waits for the same before its stream runs.
+A non-streaming response waits for one more round trip to its client. [A repeated probe](../delayed-acks.md) avoids
+the delayed ACK. A background request waits for the same before its stream runs.
 
 ## What remains
 

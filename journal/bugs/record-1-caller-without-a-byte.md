@@ -33,6 +33,6 @@ before its delayed ACK. So the stream only pauses, and stays reserved for the re
 
 ## Cost
 
-The first token, and the first new one after a resume or a change of leader, wait for a round trip to the client and its
-delayed ACK. A prefill runs meanwhile. Each subscription costs a keepalive, a further message to the leader and a few
+The first token, and the first new one after a resume or a change of leader, wait for a round trip to the client and,
+until [probes were repeated](../delayed-acks.md), its delayed ACK. A prefill runs meanwhile. Each subscription costs a keepalive, a further message to the leader and a few
 polls of `TCP_INFO`. Not measured. Two messages between routers have a new field.
