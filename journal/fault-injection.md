@@ -81,3 +81,14 @@ too. That link then stayed silent while its bytes were acknowledged, and the led
 alone, so the router never reserved or settled again. A load balancer that loses its back end does the same. The test
 was left as it was; the client now replaces a link that does not answer, and `test_router_replaces_a_stalled_ledger_link`
 reproduces the case every time.
+
+## A flaky browser test that the network faults caused
+A test of the web page failed once in a full run: after a reload, the Send button stayed disabled for 45 s. The routers'
+logs showed nothing, but five of the page's modules had failed with `net::ERR_NETWORK_CHANGED`, so its script never ran.
+Chromium watches the addresses of its network namespace and aborts pending requests at each change, also those to
+loopback. Every parallel test with `network_faults` adds a veth device with an address to the host, and removes it. Any
+browser test could therefore fail at any page load.
+
+The browser tests now run with their servers in a namespace of their own (the fixture `isolated_network`). With a
+`Network` started and closed twice a second beside it, the test failed in 5 of 6 runs before, and in none of 11 after.
+A repeated page load would have left the page's other requests exposed, and would hide real failures.

@@ -15,6 +15,7 @@ from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator, P
 pytest.register_assert_rewrite("tests.support")
 pytest_plugins = [
     "tests.support.integration.billing_scenarios",
+    "tests.support.network_namespaces",
     "tests.support.unit.api",
     "tests.support.unit.ledger_nodes",
 ]

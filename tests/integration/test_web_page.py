@@ -15,6 +15,8 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from tests.conftest import ClusterFactory
 from tests.support.javascript import run_script
 
+pytestmark = pytest.mark.usefixtures("isolated_network")
+
 BALANCE = 100_000
 
 

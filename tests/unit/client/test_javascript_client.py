@@ -77,6 +77,7 @@ async def test_openai_sdk_reads_an_answer_and_throws_on_interruption(
     assert len(stream_service.streams) == 2
 
 
+@pytest.mark.usefixtures("isolated_network")
 async def test_page_shows_markup_as_text_and_has_no_fault_buttons(
     stream_service: FakeStreamService, routers: list[Api]
 ) -> None:
@@ -86,6 +87,7 @@ async def test_page_shows_markup_as_text_and_has_no_fault_buttons(
     assert records == [{"question": markup, "answer": markup}]
 
 
+@pytest.mark.usefixtures("isolated_network")
 async def test_page_continues_at_a_router_that_does_not_know_its_origin(stream_service, routers):
     stream_service.set_answer("a")
     own_router, other_router = routers
@@ -94,6 +96,7 @@ async def test_page_continues_at_a_router_that_does_not_know_its_origin(stream_s
     assert await run_script("browser.js", scenario="chatAtOtherRouter", **parameters) == [["a"]]
 
 
+@pytest.mark.usefixtures("isolated_network")
 async def test_event_source_of_another_origin_resumes_and_stops(
     stream_service: FakeStreamService, routers: list[Api]
 ) -> None:
