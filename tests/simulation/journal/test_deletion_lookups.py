@@ -6,6 +6,7 @@ from functools import partial
 import h11
 import pytest
 
+from nobleflow.ledger.rules import apply_operation
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import FindDeletions, RecordDeletion
@@ -198,3 +199,30 @@ def test_member_that_was_paused_before_the_settlement_does_not_serve_the_deleted
     cluster.run_until(lambda: response.status)
 
     assert response.status in (404, 503)
+
+
+def test_forced_leader_that_missed_the_settlement_does_not_rule_out_a_deletion():
+    cluster = SimulatedCluster().start()
+    *lost_routers, survivor = cluster.routers
+    cluster.add_worker(router=lost_routers[0])
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=lost_routers[0], api="responses", answer_length=60)
+    cluster.run_until(lambda: len(client.response.texts) > 10)
+    cluster.isolate_router(survivor)
+    cluster.run_until(lambda: cluster.ledger.get_record(client.receipt).state == "settled")
+    cluster.ledger.apply_operation(RecordDeletion(*parse_receipt(client.receipt)))
+    for router in lost_routers:
+        cluster.lose_router(router)
+    # The survivor's settlement conflicts with the real one, which is no defect here.
+    cluster.ledger.apply_operation = partial(apply_operation, cluster.ledger.state)
+    core, outcomes = survivor.processes[0].core, []
+
+    core.force_close_segment(parse_receipt(client.receipt).segment_id)
+    for _ in range(50):
+        core.stream_service.query_stream(
+            client.receipt, client.request.wallet_id, lambda outcome, _: outcomes.append(outcome)
+        )
+        cluster.advance_time(0.002)
+    cluster.run_until(lambda: len(outcomes) == 50)
+
+    assert {getattr(outcome, "code", "served") for outcome in outcomes} == {"not_found"}

@@ -409,7 +409,9 @@ class StreamLeader:
         else:
             self._waiting_queries.pop(query.request_id, None)
             summary = self.state.build_summary(includes_prompt=query.includes_prompt)
-            self._context.outbox.send(process_id, QueryResult(query.request_id, summary))
+            # A forced leader's log may lack the real SETTLED, so only the ledger can rule out a deletion.
+            is_provisional = self._segment.is_forced and not query.is_internal
+            self._context.outbox.send(process_id, QueryResult(query.request_id, summary, is_provisional))
 
     def _answer_waiting_queries(self, now: float) -> None:
         for process_id, query in list(self._waiting_queries.values()):
