@@ -73,3 +73,7 @@ One more case was avoidable. A streaming background request with a very long pro
 and got its receipt after that, which can be seconds later. A second verification would have needed a new state of the caller, for an HTTP status
 that background requests without `stream` never had. So a background response now starts at once, and an overflow is its `response.failed` event.
 `test_background_caller_has_its_receipt_before_a_worker_checks_its_long_prompt` fails without that change.
+
+That change left five tests without their window, in which a background caller closed during the prompt's check. Four now close between the reservation and the receipt.
+The fifth resets its connection between the acceptance and a non-streaming response. It showed that the router wrote the receipt to a connection that it knew to be closed,
+and let the stream run. `AcceptanceSink` now reports the missed receipt instead.

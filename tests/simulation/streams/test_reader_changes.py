@@ -57,7 +57,6 @@ def test_stream_keeps_its_slot_while_its_draining_leader_redirects_the_reader(mo
     assert len(send_competing_requests(cluster, REATTACHMENT_SECONDS)) == (0 if resumes else 1)
 
 
-@pytest.mark.usefixtures("_check_every_prompt")
 @pytest.mark.parametrize("retry_count", [0, 1])
 def test_stream_keeps_its_slot_after_the_prompt_check(monkeypatch, retry_count):
     set_retry_count(monkeypatch, retry_count)
@@ -74,15 +73,13 @@ def test_stream_keeps_its_slot_after_the_prompt_check(monkeypatch, retry_count):
     assert client.token_times
 
 
-@pytest.mark.usefixtures("_check_every_prompt")
 @pytest.mark.parametrize("retry_count", [0, 1])
 @pytest.mark.parametrize("key_fields", [{}, {"idempotency_key": "key", "numbers_attempts": True}], ids=str)
-def test_background_call_that_closes_during_the_prompt_check_is_released(monkeypatch, retry_count, key_fields):
+def test_background_call_that_closes_before_its_receipt_is_released(monkeypatch, retry_count, key_fields):
     set_retry_count(monkeypatch, retry_count)
     cluster = create_cluster_with_one_slot(round_trip_seconds=0.3)
     client = cluster.open_stream(router=cluster.routers[1], **BACKGROUND_CALL, **key_fields)
     cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.005)
-    cluster.advance_time(0.15)
 
     client.disconnect()
     cluster.advance_time((cluster.config.resume_window_seconds if key_fields else REATTACHMENT_SECONDS) + 1)
@@ -90,7 +87,6 @@ def test_background_call_that_closes_during_the_prompt_check_is_released(monkeyp
     assert (client.receipt, get_wallet_amounts(cluster)) == (None, (0, 0))
 
 
-@pytest.mark.usefixtures("_check_every_prompt")
 def test_background_retry_that_closes_between_two_readers_is_released(monkeypatch):
     set_retry_count(monkeypatch, 1)
     cluster, detach_reader = create_cluster_with_one_slot(round_trip_seconds=0.3), RequestSink._complete_for_successor
@@ -101,7 +97,7 @@ def test_background_retry_that_closes_between_two_readers_is_released(monkeypatc
         client.disconnect()
 
     monkeypatch.setattr(RequestSink, "_complete_for_successor", detach_and_reset)
-    client = cluster.open_stream(router=cluster.routers[1], **BACKGROUND_CALL)
+    client = cluster.open_stream(router=cluster.routers[1], **BACKGROUND_CALL, is_streaming=False)
     cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.005)
     cluster.advance_time(REATTACHMENT_SECONDS + 1)
 
