@@ -164,7 +164,7 @@ export const recoveryScenarios = {
   async noWorkers(page, parameters) {
     await sendPrompt(page);
     await waitForNewTokens(page, 3);
-    await controlNodes(parameters, "kill", ...parameters.worker_ids);
+    await Promise.all(parameters.worker_ids.map((workerId) => controlNodes(parameters, "kill", workerId)));
     await page.locator(".summary", { hasText: "no worker is online" }).waitFor();
     await saveScreenshot(page, "no-workers");
     return readTurns(page);
