@@ -13,13 +13,17 @@ run_pytest = $(BIN)/pytest -m '$(1)' --numprocesses $(2) --dist $(3) --durations
 FAST_PATH_SOURCES := $(wildcard tools/fastpath/src/*)
 CPP_SOURCES := $(FAST_PATH_SOURCES) $(wildcard tests/simulation/fleet/model/*.h tests/simulation/fleet/model/*.cpp)
 
-.PHONY: demo dev test test-parallel test-real-time lint format install fastpath lock clean
+.PHONY: demo dev check test test-parallel test-real-time lint format install fastpath lock clean
 
 demo: .venv/installed
 	@$(BIN)/nobleflow demo
 
 dev: .venv/installed
 	@$(BIN)/nobleflow dev
+
+# No test of these directories starts a cluster's processes, so each core runs one.
+check: lint
+	$(BIN)/pytest -m "not real_time" --numprocesses auto --dist worksteal tests/unit tests/simulation
 
 test: test-parallel
 	$(MAKE) test-real-time
