@@ -116,4 +116,5 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Comparison](peer-comparison.md) | Dynamo, sglang-router and nginx |
 | [Dependency review](dependency-review.md) | The code read against the libraries and servers that it relies on |
 | [Maintainer review](maintainer-review.md) | The manual followed by a newcomer, and the code's structure |
+| [Package layout](package-layout.md) | Dividing four flat packages by job, and what the static checks missed |
 | [Review of replaced tests](test-review-0.5.0.md) | Which tests the withdrawn promises of 0.5.0 changed, which were weaker, and what was restored |
