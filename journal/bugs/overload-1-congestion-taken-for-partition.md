@@ -1,6 +1,6 @@
 # overload-1: a congestion was taken for a partition, and the reconnections kept the cluster down
 
-Status: open
+Status: no longer reproduced
 
 Found when `test_cluster_recovers_from_congestion` failed after an unrelated change. Commit ddaedb2 fails its scenario
 too, with two of three other seeds.
@@ -26,10 +26,11 @@ While the factor of its timeouts is above 2, a router sends a reader away only w
 
 A client leaves a partition that directly follows late frames after 2.3 s times that factor, instead of 1 s times it.
 
-## What remains
+## Afterwards
 
-One of four seeds still collapses. Several routers there receive no frame at all, so nothing tells them of the
+One of four seeds still collapsed in 0.4.0. Several routers there received no frame at all, so nothing told them of the
 congestion. [Earlier attempts](../overload.md#failures-and-wrong-guesses) at that case failed.
 
-Expected to fail, in `tests/known_issues/test_overload_issues.py`:
-`test_overload_1_cluster_recovers_from_a_quarter_of_its_network_capacity`.
+In 0.5.0, all 24 seeds of the expected failure recover, so it became `test_cluster_recovers_from_a_quarter_of_its_network_capacity`, with the same seeds.
+No change aimed at this bug, and the cause of the improvement was not isolated. It was not shown on real processes, and the cluster still collapses at an eighth
+of the capacity (open-16), so the feedback loop exists.

@@ -27,12 +27,6 @@ def assert_recovery_for_each_seed(seeds, network_slowdown):
         assert_recovery(cluster, load)
 
 
-@pytest.mark.timeout(1800)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overload-1: about one seed in four collapses")
-def test_overload_1_cluster_recovers_from_a_quarter_of_its_network_capacity():
-    assert_recovery_for_each_seed(range(4, 28), network_slowdown=4)
-
-
 @pytest.mark.timeout(600)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-16: about four seeds in five collapse")
 def test_open_16_cluster_recovers_from_an_eighth_of_its_network_capacity():

@@ -19,3 +19,9 @@ def test_fixed_timeouts_would_keep_the_cluster_down(monkeypatch):
     cluster, load = congest_routers(8)
     with pytest.raises(AssertionError):
         assert_recovery(cluster, load)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("seed", range(4, 28))
+def test_cluster_recovers_from_a_quarter_of_its_network_capacity(seed):
+    assert_recovery(*congest_routers(8, seed=seed, network_slowdown=4))
