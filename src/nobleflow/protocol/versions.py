@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 FIRST_VERSION = 1
-"""That of release 0.5.0, and of every cluster that has never raised its version."""
+"""That of release 0.5.0, and of a process that has not learned another yet."""
 
 
 class VersionRange(NamedTuple):
@@ -20,7 +20,7 @@ class VersionRange(NamedTuple):
         return f"{self.oldest}-{self.newest}"
 
 
-SUPPORTED_VERSIONS = VersionRange(1, 1)
+SUPPORTED_VERSIONS = VersionRange(1, 2)
 
 
 class ClusterVersion:

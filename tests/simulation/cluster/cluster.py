@@ -3,6 +3,7 @@
 from itertools import count
 from random import Random
 
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS, ClusterVersion
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.checker import PromiseChecker
 from tests.simulation.cluster.clients import Client
@@ -24,6 +25,8 @@ class SimulatedCluster:
         """`process_count` is that of every router, or a list with that of each."""
         self.random = Random(seed)
         self.config = config or CoreConfig()
+        self.cluster_version = ClusterVersion(SUPPORTED_VERSIONS.newest)
+        """Shared by all processes. Replace it before `start` to simulate a cluster that is not finalized."""
         self.min_flush_seconds = 0.001
         self.events = EventQueue()
         self.network = PeerNetwork(self.events, self.random)

@@ -30,6 +30,7 @@ from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.pauses import Pause, PauseDetector
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.router.core.config import CoreConfig
 from nobleflow.router.core.drain import Drain
 from nobleflow.router.core.forwarding import ForwardedBatch, Forwarder
@@ -120,6 +121,7 @@ class RouterCore:
         vocabularies: VocabularyStorage,
         membership: MembershipView,
         ledger: LedgerPort,
+        cluster_version: ClusterVersion,
         host: CoreHost,
     ) -> None:
         self._config = config
@@ -182,6 +184,7 @@ class RouterCore:
             clock,
             outbox,
             ledger,
+            cluster_version,
             self._handoffs,
             self.metrics,
             self._streams,

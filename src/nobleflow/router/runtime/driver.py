@@ -97,6 +97,7 @@ class Driver:
             vocabularies=vocabularies,
             membership=RetiringMembership(self.membership) if info.is_retiring else self.membership,
             ledger=ledger,
+            cluster_version=cluster_version,
             host=self,
         )
         self.core = guard_methods(core)

@@ -11,6 +11,7 @@ from nobleflow.dataplane.writers import WriterTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.streams import Assignment, NewStream
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.streams.admission.prompt_quota import PromptQuota
 from nobleflow.streams.admission.unpaid_work import UnpaidWork
@@ -52,6 +53,7 @@ class LeaderContext:
     clock: Clock
     outbox: Outbox
     ledger: LedgerPort
+    cluster_version: ClusterVersion
     handoffs: HandoffContext
     metrics: StreamMetrics
     streams: dict[str, "StreamLeader"]
