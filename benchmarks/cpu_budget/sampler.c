@@ -4,6 +4,7 @@
 #include <Python.h>
 #include <fcntl.h>
 #include <linux/perf_event.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <sys/syscall.h>
 
@@ -17,27 +18,39 @@
 #define GET_CODE_ADDRESS(frame) (long)((frame)->f_executable.bits & ~Py_TAG_BITS)
 #endif
 
-enum { MAX_WORDS = 1 << 24, MAX_DEPTH = 100, PERIOD_NANOSECONDS = 500000, PROLOGUE_BYTES = 600 };
+enum { MAX_WORDS = 1 << 24, MAX_DEPTH = 100, PERIOD_NANOSECONDS = 500000 };
 
 long words[MAX_WORDS];  // A sample is the addresses of its code objects, innermost first, and then -1.
 long word_count;
 static PyThreadState *thread_state;
 
-static void record_sample(int signal_number, siginfo_t *info, void *context) {
+static sigjmp_buf sample_end;
+static __thread volatile int is_sampling __attribute__((tls_model("initial-exec")));
+
+// The interpreter publishes a frame before it has initialized its links, so a sample can follow an invalid pointer.
+static void handle_fault(int signal_number) {
+  if (is_sampling) siglongjmp(sample_end, 1);
+  signal(signal_number, SIG_DFL);
+}
+
+static void record_sample(int signal_number) {
   if (word_count + MAX_DEPTH >= MAX_WORDS) return;
-  // The interpreter's prologue publishes a frame before it has initialized the links.
-  unsigned long offset = ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - (long)_PyEval_EvalFrameDefault;
-  _PyInterpreterFrame *frame = offset < PROLOGUE_BYTES ? NULL : GET_INNERMOST_FRAME(thread_state);
-  for (int depth = 0; frame && depth < MAX_DEPTH; frame = frame->previous, depth++) {
-    words[word_count++] = GET_CODE_ADDRESS(frame);
+  if (!sigsetjmp(sample_end, 0)) {
+    is_sampling = 1;
+    _PyInterpreterFrame *volatile frame = GET_INNERMOST_FRAME(thread_state);
+    for (int depth = 0; frame && depth < MAX_DEPTH; frame = frame->previous, depth++) {
+      words[word_count++] = GET_CODE_ADDRESS(frame);
+    }
   }
+  is_sampling = 0;
   words[word_count++] = -1;
 }
 
 // Return a descriptor whose closing stops the sampling, or -1.
 int start_sampling(void) {
   thread_state = PyThreadState_Get();
-  sigaction(SIGRTMIN, &(struct sigaction){.sa_sigaction = record_sample, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
+  sigaction(SIGRTMIN, &(struct sigaction){.sa_handler = record_sample, .sa_flags = SA_RESTART}, NULL);
+  sigaction(SIGSEGV, &(struct sigaction){.sa_handler = handle_fault, .sa_flags = SA_NODEFER}, NULL);
   struct perf_event_attr event = {.type = PERF_TYPE_SOFTWARE,
                                   .size = sizeof event,
                                   .config = PERF_COUNT_SW_TASK_CLOCK,
