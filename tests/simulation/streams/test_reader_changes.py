@@ -57,6 +57,7 @@ def test_stream_keeps_its_slot_while_its_draining_leader_redirects_the_reader(mo
     assert len(send_competing_requests(cluster, REATTACHMENT_SECONDS)) == (0 if resumes else 1)
 
 
+@pytest.mark.usefixtures("_check_every_prompt")
 @pytest.mark.parametrize("retry_count", [0, 1])
 def test_stream_keeps_its_slot_after_the_prompt_check(monkeypatch, retry_count):
     set_retry_count(monkeypatch, retry_count)
@@ -75,11 +76,16 @@ def test_stream_keeps_its_slot_after_the_prompt_check(monkeypatch, retry_count):
 
 @pytest.mark.parametrize("retry_count", [0, 1])
 @pytest.mark.parametrize("key_fields", [{}, {"idempotency_key": "key", "numbers_attempts": True}], ids=str)
-def test_background_call_that_closes_before_its_receipt_is_released(monkeypatch, retry_count, key_fields):
+@pytest.mark.parametrize("delay_seconds", [0, 0.018])
+def test_background_call_that_closes_before_its_receipt_is_released(
+    monkeypatch, retry_count, key_fields, delay_seconds
+):
+    """After delay_seconds=0.018 the leader has verified the caller, and the receipt is in transit to its router."""
     set_retry_count(monkeypatch, retry_count)
     cluster = create_cluster_with_one_slot(round_trip_seconds=0.3)
     client = cluster.open_stream(router=cluster.routers[1], **BACKGROUND_CALL, **key_fields)
-    cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.005)
+    cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.0005)
+    cluster.advance_time(delay_seconds)
 
     client.disconnect()
     cluster.advance_time((cluster.config.resume_window_seconds if key_fields else REATTACHMENT_SECONDS) + 1)
