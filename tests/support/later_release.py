@@ -8,54 +8,25 @@ import numpy as np
 
 import nobleflow
 from nobleflow.cluster.messages import Heartbeats
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 from nobleflow.router.runtime.peer_frames import CoreBatch
 
+LATER_VERSIONS = SUPPORTED_VERSIONS._replace(newest=SUPPORTED_VERSIONS.newest + 1)
 ADDED_VALUE = {"added": [1, b"2"]}
 UNKNOWN_MESSAGE = ["of_a_later_release", ADDED_VALUE]
 UNKNOWN_FRAME = msgspec.msgpack.encode(UNKNOWN_MESSAGE)
 
-ADDED_RECORD_EVENT = "added record applied"
 ADDED_MIGRATIONS = [
     "CREATE TABLE added (value integer PRIMARY KEY); INSERT INTO added VALUES (1);",
-    "-- min_cluster_version=2\nALTER TABLE added ADD weight integer NOT NULL DEFAULT 7;",
+    f"-- min_cluster_version={LATER_VERSIONS.newest}\nALTER TABLE added ADD weight integer NOT NULL DEFAULT 7;",
 ]
-ADDED_SOURCE = {
-    "protocol/versions.py": "SUPPORTED_VERSIONS = VersionRange(1, 2)",
-    "streams/records.py": """
-class Added(StreamRecord, tag=100):
-    min_cluster_version = 2
-
-decode_records = msgspec.msgpack.Decoder(list[Record | Added]).decode
-""",
-    "streams/state.py": f"""
-import logging
-from nobleflow.streams.records import Added
-
-_APPLY_FUNCTIONS[Added] = lambda *_: logging.getLogger(__name__).info({ADDED_RECORD_EVENT!r})
-""",
-    "router/runtime/process.py": """
-from nobleflow.streams import records
-from nobleflow.streams.segments import table
-
-def load_cluster_version(directory, load=load_cluster_version):
-    cluster_version = load(directory)
-
-    def encode_records(entry):
-        has_added = cluster_version.allows_type(records.Added) and records.Open in map(type, entry)
-        return records.encode_records(entry + [records.Added(0)] * has_added)
-
-    table.encode_records = encode_records
-    return cluster_version
-""",
-}
-"""Appended to each module. At cluster version 2, every OPEN is followed by a record that would stop release 0.5.0."""
 
 
 def build_later_source(directory):
-    """Copy the package to `directory`, with a new record and two migrations. Return the entry for PYTHONPATH."""
+    """Copy the package to `directory`, with a later version and two migrations. Return the entry for PYTHONPATH."""
     package = shutil.copytree(Path(nobleflow.__file__).parent, directory / "nobleflow")
-    for name, source in ADDED_SOURCE.items():
-        (package / name).write_text(f"{(package / name).read_text()}\n{source}\n")
+    with (package / "protocol/versions.py").open("a") as file:
+        file.write(f"SUPPORTED_VERSIONS = {LATER_VERSIONS!r}\n")
     add_migrations(package / "ledger/migrations")
     return directory
 

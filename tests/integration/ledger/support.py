@@ -24,8 +24,11 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Operation, Reserve, ResultT
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS, ClusterVersion
 
-LINK_OPTIONS = LinkOptions(LEDGER_SERVICE, generate_secrets())
+LINK_OPTIONS = LinkOptions(
+    LEDGER_SERVICE, generate_secrets(), cluster_version=ClusterVersion(SUPPORTED_VERSIONS.newest)
+)
 SMALL_SERVER = {"shared_buffers": "32MB", "wal_buffers": "4MB"}
 
 _random = Random(1)

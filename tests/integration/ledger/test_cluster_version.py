@@ -14,11 +14,12 @@ from nobleflow.ledger.service.server import serve_ledger
 from nobleflow.ledger.storage.interface import Query
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.ledger import Audit, Settle
-from nobleflow.protocol.versions import ClusterVersion, VersionRange
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS, ClusterVersion
 from tests.integration.ledger.support import LINK_OPTIONS, Client, build_reserve, run_ledger
-from tests.support.later_release import add_migrations
+from tests.support.later_release import LATER_VERSIONS, add_migrations
 
-LATER_VERSIONS = VersionRange(1, 2)
+NEWEST_VERSION = SUPPORTED_VERSIONS.newest
+LATER_VERSION = LATER_VERSIONS.newest
 
 
 @pytest.fixture
@@ -29,7 +30,7 @@ def run_later_release(tmp_path, monkeypatch, allocate_port):
     add_migrations(package / "migrations")
 
     @contextlib.asynccontextmanager
-    async def run(database, version=1):
+    async def run(database, version=NEWEST_VERSION):
         with monkeypatch.context() as patch:
             patch.setattr("nobleflow.protocol.versions.SUPPORTED_VERSIONS", LATER_VERSIONS)
             patch.setattr("nobleflow.ledger.storage.interface.resources", SimpleNamespace(files=lambda _: package))
@@ -45,6 +46,13 @@ def run_later_release(tmp_path, monkeypatch, allocate_port):
                 await asyncio.wait([task])
 
     return run
+
+
+@pytest.fixture
+async def created_ledger(database, allocate_port):
+    """This release creates the database, and stops."""
+    async with run_ledger(database.create_storage(), allocate_port()) as client:
+        await client.execute(Audit())
 
 
 async def spend_credit(client):
@@ -66,26 +74,34 @@ async def test_earlier_service_works_on_the_expanded_schema(ledger, database, ru
     assert (report.settled_receipt_count, report.violations) == (5, [])
 
 
+@pytest.mark.usefixtures("created_ledger")
 async def test_breaking_migration_waits_for_the_cluster_version(database, run_later_release):
     async with run_later_release(database) as (client, cluster_version):
         assert await database.run_sql("SELECT * FROM added") == [(1,)]
-        cluster_version.raise_to(2)
+        cluster_version.raise_to(LATER_VERSION)
         await spend_credit(client)
         assert await database.run_sql("SELECT * FROM added") == [(1, 7)]
     async with run_later_release(database) as (client, cluster_version):
-        assert cluster_version.value == 2, "a router with an empty disk learns the version from the ledger"
+        assert cluster_version.value == LATER_VERSION, "a router with an empty disk learns the version from the ledger"
         await (storage := database.create_storage()).open()
         await storage.compare_copies()
         storage.close()
 
-    with pytest.raises(ConfigError, match="cluster_version=2, but this release supports versions 1-1"):
+    with pytest.raises(ConfigError, match=f"cluster_version={LATER_VERSION}, but .* versions {SUPPORTED_VERSIONS}"):
         await storage.open()
     storage.close()
 
 
+@pytest.mark.usefixtures("created_ledger")
 async def test_database_from_before_the_rise_gets_the_version_from_a_router(database, run_later_release):
     async with run_later_release(database):
-        assert await database.run_sql(SELECT_VERSION) == [(1,)]
-    async with run_later_release(database, version=2):
-        assert await database.run_sql(SELECT_VERSION) == [(2,)]
+        assert await database.run_sql(SELECT_VERSION) == [(NEWEST_VERSION,)]
+    async with run_later_release(database, version=LATER_VERSION):
+        assert await database.run_sql(SELECT_VERSION) == [(LATER_VERSION,)]
+        assert await database.run_sql("SELECT * FROM added") == [(1, 7)]
+
+
+async def test_new_ledger_starts_at_the_newest_version(database, run_later_release):
+    async with run_later_release(database) as (_, cluster_version):
+        assert cluster_version.value == LATER_VERSION
         assert await database.run_sql("SELECT * FROM added") == [(1, 7)]

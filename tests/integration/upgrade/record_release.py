@@ -14,18 +14,23 @@ import time
 from pathlib import Path
 
 import aiohttp
-from tests.integration.probe import Probe
 
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.protocol.ledger import Deposit, RevokeKey, RevokeWorker, SetConcurrencyLimit
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
-from tests.support import wait_until
 
 IS_FIRST_RELEASE = sys.argv[1] == "0.1.0"
 if IS_FIRST_RELEASE:
     from nobleflow.bench.cluster import ClusterConfig, LocalCluster, PortAllocator
 else:
     from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator
+if sys.argv[1] < "0.5.0":
+    from tests.integration.probe import Probe
+
+    from tests.support import wait_until
+else:
+    from tests.support.integration.probe import Probe
+    from tests.support.waiting import wait_until
 
 BALANCE = 100_000
 MESSAGES = [{"role": "user", "content": "Tell me about the tide."}]

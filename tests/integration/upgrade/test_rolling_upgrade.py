@@ -1,9 +1,12 @@
-"""Upgrades one node at a time under load, turns back halfway, upgrades again and raises the cluster version."""
+"""Upgrades from 0.5.0 one node at a time under load, turns back halfway, upgrades again and finalizes."""
 
 import asyncio
 import itertools
 import re
 import signal
+import subprocess
+import sys
+import tarfile
 import time
 import uuid
 from pathlib import Path
@@ -15,22 +18,25 @@ import pytest
 
 import nobleflow
 from nobleflow.api.operations import ClusterStatus
-from nobleflow.protocol.versions import VersionRange
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.openai_clients import MESSAGES, read_journal_text
 from tests.support.integration.operations import DEPLOY_DIRECTORY
 from tests.support.integration.proxies import run_proxy
-from tests.support.later_release import ADDED_RECORD_EVENT, build_later_source
+from tests.support.later_release import LATER_VERSIONS, build_later_source
 from tests.support.waiting import wait_until
 
 TOKEN_COUNT = 60
 TIMEOUT_SECONDS = 120
+CURRENT_SOURCE = Path(nobleflow.__file__).parents[1]
 
 
 @pytest.fixture
-def earlier_source():
-    """The entry for PYTHONPATH of the release that runs first. Once version 2 exists, this is the source of 0.5.0."""
-    return Path(nobleflow.__file__).parents[1]
+def previous_source(tmp_path):
+    """The entry for PYTHONPATH of release 0.5.0. See scripts/write-upgrade-fixtures."""
+    with tarfile.open(Path(__file__).with_name("0.5.0-source.tar.xz")) as archive:
+        archive.extractall(directory := tmp_path / "previous-source", filter="data")
+    subprocess.run(["env", f"PYTHONPATH={directory}", sys.executable, "-m", "nobleflow", "compile"], check=True)
+    return directory
 
 
 @pytest.fixture
@@ -144,22 +150,19 @@ async def finalize_upgrade(cluster, expected_code=0):
     return await run_command("upgrade", "finalize", *options, expected_code=expected_code)
 
 
-def has_added_records(router):
-    return ADDED_RECORD_EVENT in router.log_file.read_text()
-
-
 def read_files(directory):
     return {path: (path.stat().st_mtime_ns, path.is_file() and path.read_bytes()) for path in directory.rglob("*")}
 
 
 @pytest.mark.timeout(1200)
 async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
-    start_probe, earlier_source, later_source, tmp_path, allocate_port, record_property, monkeypatch
+    start_probe, previous_source, tmp_path, allocate_port, record_property, monkeypatch
 ):
-    monkeypatch.setattr("nobleflow.protocol.versions.SUPPORTED_VERSIONS", VersionRange(1, 2))  # For the final audit.
-    probe = await start_probe(
-        ledger="postgres", worker_count=3, worker_options={"slots": 12, "decode_tokens_per_second": 40}
-    )
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(previous_source))
+        probe = await start_probe(
+            ledger="postgres", worker_count=3, worker_options={"slots": 12, "decode_tokens_per_second": 40}
+        )
     cluster, port = probe.cluster, allocate_port()
     routers, ledger_nodes = cluster.routers, cluster.ledger_nodes
     (tmp_path / "haproxy.cfg").write_text(build_haproxy_config(port, routers))
@@ -183,28 +186,29 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             # The primary is last, so an upgraded node is promoted and expands the schema.
             primary = await wait_until(find_primary, TIMEOUT_SECONDS)
             standbys = [node for node in ledger_nodes if node is not primary]
-            await replace_releases([*standbys, primary, *routers[:2]], later_source)
+            await replace_releases([*standbys, primary, *routers[:2]], CURRENT_SOURCE)
             assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr
 
             async with load.chat_lock:
                 load.expects_lost_connections = True
-                await start_release(cluster, routers[1], earlier_source)  # With SIGKILL.
+                await start_release(cluster, routers[1], previous_source)  # With SIGKILL.
             await wait_for_health(cluster)
             await load.wait_for_calls()
             load.expects_lost_connections = False
-            await replace_releases([routers[0], *ledger_nodes], earlier_source)
+            await replace_releases([routers[0], *ledger_nodes], previous_source)
 
-            await replace_releases([*routers, *ledger_nodes[:2]], later_source)
+            await replace_releases([*routers, *ledger_nodes[:2]], CURRENT_SOURCE)
             status = await run_json_command(cluster, "status")
             ranges = [node["versions"] for node in status["routers"] + status["ledger_nodes"]]
             assert (status["cluster_version"], ranges) == (1, [[1, 2]] * 5 + [[1, 1]])
             assert ledger_nodes[2].address in (await finalize_upgrade(cluster, expected_code=1)).stderr
-            await replace_releases(ledger_nodes[2:], later_source)
-            assert not any(map(has_added_records, routers))
+            await replace_releases(ledger_nodes[2:], CURRENT_SOURCE)
 
             await finalize_upgrade(cluster)
-            await wait_until(lambda: all(map(has_added_records, routers)), TIMEOUT_SECONDS)
+            assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
+            await wait_for_health(cluster)
             await load.wait_for_calls()
+            await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)
         finally:
             await load.stop()
 
@@ -216,7 +220,7 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
         assert text == await read_journal_text(probe, receipt)
 
     await stop_node(ledger_nodes[0])
-    await start_release(cluster, ledger_nodes[0], earlier_source)
+    await start_release(cluster, ledger_nodes[0], previous_source)
     assert await ledger_nodes[0].wait_for_exit() == 2
     assert "cluster_version=2" in ledger_nodes[0].read_log()
     await cluster.restart(ledger_nodes[0], disk="empty")
@@ -231,9 +235,7 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
     ledger_nodes[0].pop_unplanned_exits()
 
 
-async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(
-    start_cluster, earlier_source, later_source
-):
+async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(start_cluster, later_source):
     cluster = await start_cluster()
     routers, (ledger,) = cluster.routers, cluster.ledger_nodes
     for node in (ledger, *routers):
@@ -242,7 +244,7 @@ async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(
         await cluster.save_snapshot(node)
     await wait_for_health(cluster)
     await cluster.kill([routers[2]])
-    assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr, "it may return as 0.5.0"
+    assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr, "it may return unchanged"
     await cluster.restart(routers[2])
     await wait_for_health(cluster)
     await finalize_upgrade(cluster)
@@ -250,9 +252,9 @@ async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(
     await cluster.kill([ledger, routers[2]])
     for disk in ("intact", "snapshot", "empty"):
         files = read_files(routers[2].data_directory)
-        await start_release(cluster, routers[2], earlier_source, disk=disk)
+        await start_release(cluster, routers[2], CURRENT_SOURCE, disk=disk)
         assert await routers[2].wait_for_exit() == 2
-        assert "cluster_version=2, but this release supports versions 1-1" in routers[2].read_log()
+        assert f"cluster_version={LATER_VERSIONS.newest}, but this release supports" in routers[2].read_log()
         assert disk != "intact" or read_files(routers[2].data_directory) == files
         routers[2].pop_unplanned_exits()
 
@@ -261,7 +263,7 @@ async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(
     await cluster.restart(routers[0])
     await wait_until(lambda: "ledger service selected" in routers[0].read_log(), TIMEOUT_SECONDS)
     await cluster.kill([ledger, routers[0]])
-    await start_release(cluster, ledger, earlier_source)
+    await start_release(cluster, ledger, CURRENT_SOURCE)
     assert await ledger.wait_for_exit() == 2
-    assert "the ledger has cluster_version=2" in ledger.read_log()
+    assert f"the ledger has cluster_version={LATER_VERSIONS.newest}" in ledger.read_log()
     ledger.pop_unplanned_exits()

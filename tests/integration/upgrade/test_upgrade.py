@@ -91,7 +91,7 @@ async def verify_stored_prompts(probe: Probe, cases: Document) -> None:
 
 
 @pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 async def test_data_of_an_earlier_release_opens_whole(
     start_cluster: ClusterFactory, allocate_port, tmp_path, monkeypatch, release: str, ledger: str, process_count: int
 ) -> None:

@@ -223,6 +223,8 @@ class LedgerService:
         try:
             check_version(self._cluster_version.value)
             await self._writer.open()
+            if self._storage.is_new:
+                self._cluster_version.raise_to(self._cluster_version.supported.newest)
             # The routers know a later version after `upgrade finalize`, and after a restore of the database.
             while (version := self._cluster_version.value) > self._storage.cluster_version:
                 check_version(version)

@@ -97,6 +97,8 @@ class LedgerStorage(Protocol):
     damage: DamageRecord
     cluster_version: int
     """The stored one, as of the last `open`."""
+    is_new: bool
+    """Whether `open` has created the ledger."""
 
     async def open(self) -> None:
         """Connect, migrate and repair. Call it again after an error of `run_transaction`.

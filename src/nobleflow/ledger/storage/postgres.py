@@ -38,7 +38,7 @@ from nobleflow.ledger.storage.postgres_connections import (
     open_transaction,
     translate_errors,
 )
-from nobleflow.ledger.storage.postgres_migrations import apply_migrations, has_pending_migrations
+from nobleflow.ledger.storage.postgres_migrations import apply_migrations, has_pending_migrations, has_schema
 from nobleflow.ledger.storage.postgres_mirror import MISMATCH_SQLSTATE, VERIFY_SHARED_PAGES, find_load_mismatch
 from nobleflow.ledger.storage.postgres_partitions import (
     build_delete_partition_statement,
@@ -109,6 +109,7 @@ class PostgresStorage:
         """Storages with the same `writer_index` share rows of `earnings`, so their commits wait for each other."""
         self.damage = DamageRecord()
         self.cluster_version = FIRST_VERSION
+        self.is_new = False
         self._dsn = dsn
         self._writer_index = writer_index
         self._writer: asyncpg.Connection | None = None
@@ -134,6 +135,7 @@ class PostgresStorage:
             block_count = 0 if self._writer_index else OPEN_BLOCK_COUNT  # The service connects before its children.
             has_commit_log = await verify_commit_log(connection, self.damage.suspects, block_count)
         async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
+            self.is_new |= not await has_schema(connection)
             has_migrations = await has_pending_migrations(connection)
         # Unlike a transaction of the service, a migration or a repair may take long.
         async with self._handle_errors(None):

@@ -41,6 +41,10 @@ END $$"""
 logger = logging.getLogger(__name__)
 
 
+async def has_schema(connection: asyncpg.Connection) -> bool:
+    return bool(await connection.fetchval("SELECT to_regclass('schema_versions') IS NOT NULL"))
+
+
 async def has_pending_migrations(connection: asyncpg.Connection, cluster_version: int = FIRST_VERSION) -> bool:
     migrations = read_migrations("postgres", await _read_schema_version(connection), cluster_version)
     return bool(migrations) or await _has_pending_copies(connection)
@@ -87,6 +91,6 @@ async def _has_pending_copies(connection: asyncpg.Connection) -> bool:
 
 
 async def _read_schema_version(connection: asyncpg.Connection) -> int:
-    if await connection.fetchval("SELECT to_regclass('schema_versions') IS NULL"):
+    if not await has_schema(connection):
         return 0
     return int(await connection.fetchval("SELECT coalesce(max(version), 0) FROM schema_versions"))

@@ -81,11 +81,13 @@ class SqliteStorage:
     def __init__(self, directory: Path) -> None:
         self.damage = DamageRecord()
         self.cluster_version = FIRST_VERSION
+        self.is_new = False
         self._directory = directory
         self._paths = [directory / name for name in FILE_NAMES]
         self._writer: MirroredWriter | None = None
 
     async def open(self) -> None:
+        self.is_new |= not any(path.exists() for path in self._paths)
         await self._open_writer()
         with self._open_transaction() as transaction:
             ((self.cluster_version,),) = transaction.read_rows(SELECT_VERSION)
