@@ -21,6 +21,7 @@ from nobleflow.network.files import sync_path
 
 DIGEST_MODULUS = 2**63
 COMMIT_COUNT_FILE_NAME = "commit-count"
+_EARLIER_SCHEMA, _NO_SCHEMA = -1, -2
 _CACHE_KIBIBYTES = 128 * 1024
 _LIST_TABLES = """SELECT name FROM sqlite_schema
                   WHERE type = 'table' AND name <> 'last_commit' AND name NOT LIKE 'sqlite%'"""
@@ -40,7 +41,7 @@ class Inspection(NamedTuple):
     """Of a file that passes SQLite's own integrity check."""
 
     commit_count: int
-    """-1 in a schema without `last_commit`."""
+    """_EARLIER_SCHEMA or _NO_SCHEMA in a file without `last_commit`."""
     digest: int
     is_intact: bool
     """Whether `digest` is the stored one."""
@@ -105,7 +106,7 @@ def inspect_copy(connection: sqlite3.Connection) -> Inspection | None:
         if connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
             return None
         if not connection.execute("SELECT 1 FROM sqlite_schema WHERE name = 'last_commit'").fetchone():
-            return Inspection(-1, 0, is_intact=True)
+            return Inspection(_EARLIER_SCHEMA if list_tables(connection) else _NO_SCHEMA, 0, is_intact=True)
         match connection.execute("SELECT commit_count, digest FROM last_commit").fetchall():
             case [(int(commit_count), stored_digest)]:
                 digest = _compute_digest(connection, commit_count)
@@ -119,6 +120,12 @@ def inspect_copy(connection: sqlite3.Connection) -> Inspection | None:
 def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:
     """Migrate the newest intact file, and copy it to the other. Return whether that other one was damaged or behind."""
     inspections = {path: _inspect_file(path) for path in paths if path.exists() and path.stat().st_size}
+    first, second = map(inspections.get, paths)
+    if first and first.commit_count == _EARLIER_SCHEMA and second and second.commit_count >= 0:
+        raise DamageError(
+            f"path={paths[0]} is that of an earlier release, as after a rollback, so either file may be the newer one."
+            f" To keep it, remove {paths[1].name} and {COMMIT_COUNT_FILE_NAME}. To keep the other, remove it instead"
+        )
     source_path = _select_source(inspections) or paths[0]
     source_inspection = inspections.get(source_path)
     is_current = verify_commit_count(source_path.parent, source_inspection.commit_count if source_inspection else -1)
@@ -139,7 +146,9 @@ def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:
                 target_path.with_name(target_path.name + suffix).unlink(missing_ok=True)
             _overwrite_copy(source, target_path)
     sync_path(target_path.parent)
-    if was_damaged := target_path in inspections and inspections[target_path] != inspections[source_path]:
+    # Only `commit-count` tells a lost file from one that never existed, as beside a restored backup.
+    has_existed = is_current or target_inspection is None or target_inspection.commit_count != _NO_SCHEMA
+    if was_damaged := has_existed and target_path in inspections and target_inspection != source_inspection:
         logger.error("damaged or outdated file was rewritten", extra={"path": str(target_path)})
     return was_damaged
 
@@ -150,7 +159,8 @@ def _select_source(inspections: dict[Path, Inspection | None]) -> Path | None:
     if len(readable) == 2 and len({inspection.digest for inspection in readable.values()}) == 1:
         return next(iter(readable))
     # A file of an earlier schema has no digest, and may be an empty one that was created in place of a lost file.
-    min_commit_count = -1 if all(inspection and inspection.is_intact for inspection in inspections.values()) else 0
+    are_all_intact = all(inspection and inspection.is_intact for inspection in inspections.values())
+    min_commit_count = _NO_SCHEMA if are_all_intact else 0
     commit_counts = {
         path: inspection.commit_count
         for path, inspection in readable.items()
