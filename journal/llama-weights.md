@@ -34,12 +34,11 @@ write in place, or after a replacement if the server has ever slept.
 |---|---|
 | Count a refused connection as a restart | A tunnel to a running server refuses connections too. It only moves the time after which a *new* marker started. |
 | Trust the inode and the modification time alone | `cp -p` over the file keeps both plausible. It truncates the file, though: the mapping went from 1,164 of 1,164 kB resident to 0, and to 1,128 after an answer. |
-| Compare log probabilities with the reference's | It would cover every case, including hidden options. It needs a tolerance for each kind of hardware, and we had no GPU. |
 
 ## What remains
 
-- The options of a hidden process, and the environment of another user's ([options-1](bugs/options-1-hidden-server-options.md)).
-- Before a worker's first start, an overwrite that neither truncates the file nor leaves a new modification time, as by
-  `rsync --inplace --times`, looks like `chmod`. So does any replacement in the first second of a server that maps nothing.
+- These rules say nothing of a hidden process's options, and cannot tell `rsync --inplace --times` from `chmod`. Such a server
+  must also pass [the probe](llama-probe.md).
+- A replacement in the first second of a server that maps nothing is missed.
 - For a hidden server, `--model-file` must be the server's own file, not a copy. Only the names are compared.
 - Without the mappings (another user, `--no-mmap`, Windows), `chmod` before a worker's first start still needs a restart.

@@ -1,7 +1,5 @@
 # options-1: the worker cannot see the model options of a hidden llama-server
 
-Status: open
-
 ## Found by
 
 A review of llama-server's options (a model).
@@ -18,13 +16,13 @@ The server's API reports none of these options, so the worker reads them from th
 
 ## Fix
 
-None yet. Comparing log probabilities with the reference's would find them, but needs a tolerance that was measured on GPUs.
+A server that cannot be inspected must reproduce the reference's log probabilities and stop tokens: see [the probe](../llama-probe.md).
+That also refuses a file that `rsync --inplace --times` overwrote before the worker's first start, which 0.5.0 took for `chmod`.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_llama_issues.py`:
-`test_options_1_hidden_server_with_other_rope_settings_is_refused`.
+`tests/integration/llama/test_probe.py`.
 
 ## Cost
 
-None.
+Such a server evaluates 1,024 tokens at each start, and its model's entry must be exported again.

@@ -56,7 +56,7 @@ _LLAMA_API_KEY_FILE_OPTION = declare_option(
     "llama-api-key-file", f"Holds the key of that server's --api-key. Default: ${LLAMA_API_KEY_VARIABLE}."
 )
 _TRUST_LLAMA_SERVER_OPTION = declare_option(
-    "trust-llama-server", "Vouch that a server whose process is not visible has loaded the model's file and options."
+    "trust-llama-server", "Vouch that a server that cannot be inspected has loaded the model's file and options."
 )
 
 
@@ -170,18 +170,22 @@ def print_fingerprint(
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
     from nobleflow.worker.llama_model import detect_reasoning_format, examine_model, export_vocabulary
+    from nobleflow.worker.llama_probe import export_probe
     from nobleflow.worker.llama_sampling import export_sampling_defaults
-    from nobleflow.worker.llama_weights import WeightsVerifier
+    from nobleflow.worker.llama_weights import INSPECTION_ADVICE, WeightsVerifier
 
     async def print_model_config() -> None:
         async with aclosing(LlamaClient(llama_server, _load_llama_api_key(llama_api_key_file))) as client:
             verifier = WeightsVerifier(client.url, DEFAULT_PAUSE_DIR, is_trusted=trust_llama_server)
             loaded_model = await examine_model(client, model_file, verifier)
+            if loaded_model.uncertainty and not trust_llama_server:
+                raise CommandError(f"{loaded_model.uncertainty}; {INSPECTION_ADVICE}, or give --trust-llama-server")
             properties, identity = loaded_model.properties, loaded_model.identity
             sampling = await export_sampling_defaults(client, loaded_model.default_options, properties.context_tokens)
             fingerprint = identity.compute_fingerprint(properties.context_tokens)
             reasoning = await detect_reasoning_format(client, properties)
             vocabulary = await export_vocabulary(client, fingerprint, reasoning)
+            probe = await export_probe(client, loaded_model.adapters, properties.context_tokens)
         path = (vocabulary_file or Path(f"{fingerprint}.vocabulary.json")).absolute()
         try:
             path.write_bytes(msgspec.json.encode(vocabulary))
@@ -193,7 +197,7 @@ def print_fingerprint(
             properties.context_tokens,
             vocabulary_file=str(path),
             reasoning=reasoning,
-            fingerprint_parts=identity.compute_parts(properties.context_tokens),
+            fingerprint_parts=msgspec.structs.replace(identity.compute_parts(properties.context_tokens), probe=probe),
             sampling=sampling,
         )
         if as_json:

@@ -51,6 +51,16 @@ class GenerationRequest(Struct, omit_defaults=True):
         )
 
 
+class ModelProbe(Struct, frozen=True):
+    """What the reference server computes for a fixed text. See worker/llama_probe.py."""
+
+    stop_token_ids: tuple[TokenId, ...]
+    scores: Annotated[tuple[tuple[int, TokenId, float], ...], Meta(min_length=1)]
+    """Each is a length of the text in tokens, a likely next token, and its log probability."""
+    tolerance: Annotated[float, Meta(gt=0)]
+    """The largest accepted mean difference from these log probabilities."""
+
+
 class FingerprintParts(Struct, frozen=True):
     """What a fingerprint covers, so that a refused worker can say what differs. The first three are hashes."""
 
@@ -60,6 +70,8 @@ class FingerprintParts(Struct, frozen=True):
     context_tokens: int
     model_options: tuple[str, ...] = ()
     """The options of llama-server that change the model's output, with a hash in place of each path."""
+    probe: ModelProbe | None = None
+    """It is not part of the fingerprint. A worker uses it if it cannot inspect its server."""
 
 
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):

@@ -11,6 +11,9 @@ from nobleflow.worker.job import Job
 TIMER_RESOLUTION_SECONDS = 0.002
 """A timer may fire this much early: uvloop rounds both its clock and its delays to milliseconds."""
 
+UNVERIFIED_FINGERPRINT = "unverified"
+"""Declared by a back end that needs the model's entry first. Routers refuse it, and send their entries."""
+
 
 class WorkerError(Exception):
     """The worker cannot continue: the routers rejected it permanently, or its generator is unusable."""
@@ -125,7 +128,7 @@ class BackEnd(Protocol):
     async def run_generator(self) -> None:
         """Run the generator that was created last, until cancelled."""
 
-    def adapt_generator(self, models: Sequence[ServedModel]) -> bool:
+    async def adapt_generator(self, models: Sequence[ServedModel]) -> bool:
         """Return whether its profile has changed to match one of `models`. Raise WorkerError to say why it cannot."""
 
 

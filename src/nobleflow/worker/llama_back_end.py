@@ -1,11 +1,13 @@
 """Supplies a generator for each run of a llama-server, and notices when that run ends."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from nobleflow.protocol.generation import ModelProbe
 from nobleflow.protocol.worker import ServedModel
-from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
+from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama import LlamaGenerator
 from nobleflow.worker.llama_client import (
     SHARED_CONTEXT_ADVICE,
@@ -15,15 +17,20 @@ from nobleflow.worker.llama_client import (
     SharedContextError,
 )
 from nobleflow.worker.llama_model import examine_model
+from nobleflow.worker.llama_probe import find_probe_difference
 from nobleflow.worker.llama_sampling import ServerSampler
 from nobleflow.worker.llama_startup import create_llama_generator
-from nobleflow.worker.llama_weights import WeightsVerifier
-from nobleflow.worker.status import ContextLimited, Event, SlotsLimited
+from nobleflow.worker.llama_weights import INSPECTION_ADVICE, TRUST_ADVICE, WeightsVerifier
+from nobleflow.worker.status import ContextLimited, Event, Probing, SlotsLimited
 
 SERVER_CHECK_INTERVAL_SECONDS = 0.5
 HANG_TIMEOUT_SECONDS = 30.0
 _HANG_PREDICTION_FACTOR = 10
 """A step gets this multiple of its predicted duration, in addition to HANG_TIMEOUT_SECONDS."""
+
+
+class ModelMismatchError(WorkerError):
+    """The server is not known to compute what an entry of the routers' `models` describes."""
 
 
 class LlamaBackEnd:
@@ -46,20 +53,25 @@ class LlamaBackEnd:
         self._slot_count = slot_count
         self._print_event = print_event
         self._answered_check_count = 0
+        self._adopted_models: list[ServedModel] = []
+        """The entry that the last generator was adapted to. Asking again could wait for a router that is down."""
 
     async def create_generator(self) -> LlamaGenerator:
         """A restarted server may have another model or other options, so it is examined anew."""
         loaded_model = self._loaded_model = await examine_model(self._client, self._model_file, self._verifier)
         self._properties = loaded_model.properties
+        fingerprint = loaded_model.identity.compute_fingerprint(self._properties.context_tokens)
         self._generator = await create_llama_generator(
             self._client,
             ServerSampler(self._client, loaded_model.default_options, loaded_model.adapters),
             self._properties,
             self._model,
-            loaded_model.identity.compute_fingerprint(self._properties.context_tokens),
+            UNVERIFIED_FINGERPRINT if loaded_model.uncertainty else fingerprint,
             slot_count=self._slot_count,
             print_event=self._print_event,
         )
+        with contextlib.suppress(ModelMismatchError):  # The routers' entry may have changed with the server.
+            await self.adapt_generator(self._adopted_models)
         return self._generator
 
     async def run_generator(self) -> None:
@@ -100,16 +112,48 @@ class LlamaBackEnd:
             previous_progress = progress
         raise LlamaUnavailableError(f"llama-server has not answered for {waited_seconds:.0f} s")
 
-    def adapt_generator(self, models: Sequence[ServedModel]) -> bool:
-        model = next((model for model in models if model.name == self._model), None)
-        if model is None or model.fingerprint == self._generator.profile.model_fingerprint:
+    async def adapt_generator(self, models: Sequence[ServedModel]) -> bool:
+        """Routers may differ while their entries change, so `models` may have several of one name."""
+        fingerprint = self._generator.profile.model_fingerprint
+        models = [model for model in models if model.name == self._model and model.fingerprint != fingerprint]
+        if not models:
             return False
-        identity = self._loaded_model.identity
-        if self._verifier.is_trusted and not self._loaded_model.has_process and model.fingerprint_parts:
-            identity = identity.assume_options(model.fingerprint_parts)
-        if differences := identity.list_differences(model, self._properties.context_tokens):
-            raise WorkerError(f"the routers refuse this fingerprint of model={model.name!r}: {'; '.join(differences)}")
+        model = min(models, key=lambda model: (bool(self._list_differences(model)), _get_probe(model) is None))
+        if differences := self._list_differences(model):
+            raise ModelMismatchError(
+                f"the routers refuse this fingerprint of model={model.name!r}: {'; '.join(differences)}"
+            )
+        if self._loaded_model.uncertainty:
+            await self._verify_server(model, self._loaded_model.uncertainty)
         self._generator.limit_context(model.context_tokens, model.fingerprint)
+        self._adopted_models = [model]
         if model.context_tokens < self._properties.context_tokens:
             self._print_event(ContextLimited(model.context_tokens, self._properties.context_tokens))
         return True
+
+    def _list_differences(self, model: ServedModel) -> list[str]:
+        identity = self._loaded_model.identity
+        if self._loaded_model.has_hidden_options and model.fingerprint_parts:
+            identity = identity.assume_options(model.fingerprint_parts)
+        return identity.list_differences(model, self._properties.context_tokens)
+
+    async def _verify_server(self, model: ServedModel, uncertainty: str) -> None:
+        """The volunteer's word can replace a missing probe, but cannot overrule a failed one."""
+        if probe := _get_probe(model):
+            self._print_event(Probing(uncertainty))
+            if difference := await find_probe_difference(self._client, self._loaded_model.adapters, probe):
+                options = list(model.fingerprint_parts.model_options) if model.fingerprint_parts else []
+                raise ModelMismatchError(
+                    f"llama-server does not compute model={model.name!r} as the reference server does: {difference}. "
+                    "Restart it with the reference's RoPE options, control vectors, --override-kv and cache types, "
+                    f"which are {options=}. If it has them, {INSPECTION_ADVICE}"
+                )
+        elif not self._verifier.is_trusted:
+            raise ModelMismatchError(
+                f"{uncertainty}, and the routers' entry of model={model.name!r} has no probe. Ask the operator to "
+                f"repeat `nobleflow fingerprint` with release 0.6.0 or later, or {INSPECTION_ADVICE}, or {TRUST_ADVICE}"
+            )
+
+
+def _get_probe(model: ServedModel) -> ModelProbe | None:
+    return model.fingerprint_parts.probe if model.fingerprint_parts else None

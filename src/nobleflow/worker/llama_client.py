@@ -21,6 +21,7 @@ SHARED_CONTEXT_ADVICE = (
 )
 
 Reply = TypeVar("Reply")
+Fields = TypeVar("Fields", bound=Struct)
 
 
 class LlamaServerError(WorkerError):
@@ -109,12 +110,15 @@ class _Content(Struct):
     content: str
 
 
-class _ModelMetadata(Struct):
+class ModelMetadata(Struct):
     n_vocab: int
+    n_params: int
+    size: int
+    """Of all weights, in bytes."""
 
 
 class _Model(Struct):
-    meta: _ModelMetadata
+    meta: ModelMetadata
 
 
 class _ModelList(Struct):
@@ -124,6 +128,20 @@ class _ModelList(Struct):
 class _Candidate(Struct, rename={"token_bytes": "bytes"}):
     id: int
     token_bytes: list[int]
+
+
+class _Score(Struct):
+    id: int
+    logprob: float | None
+    """None if the probability is not a number."""
+
+
+class _ScoredPosition(Struct):
+    top_logprobs: list[_Score]
+
+
+class _Scores(Struct):
+    completion_probabilities: list[_ScoredPosition]
 
 
 class _Position(Struct):
@@ -182,6 +200,9 @@ class LlamaClient:
         self.has_seen_sleep |= properties.is_sleeping
         return msgspec.structs.replace(properties, is_sleeping=False)
 
+    async def get_model_metadata(self) -> ModelMetadata:
+        return (await self._send_request("/v1/models", None, _ModelList)).data[0].meta
+
     async def list_lora_adapters(self) -> list[LoraAdapter]:
         return await self._send_request("/lora-adapters", None, list[LoraAdapter])
 
@@ -224,7 +245,7 @@ class LlamaClient:
 
         Only a list of probabilities has the bytes of tokens that are not valid UTF-8, so this asks for all of them.
         """
-        token_count = (await self._send_request("/v1/models", None, _ModelList)).data[0].meta.n_vocab
+        token_count = (await self.get_model_metadata()).n_vocab
         body = {"prompt": "a", "n_predict": 1, "n_probs": token_count, "grammar": _build_grammar("a")}
         position = (await self._send_request("/completion", body, _Probabilities)).completion_probabilities[0]
         tokens = {candidate.id: bytes(candidate.token_bytes) for candidate in position.top_logprobs}
@@ -245,16 +266,42 @@ class LlamaClient:
         self, slot_index: int, context: list[int], token_count: int, settings: dict[str, Any], reuses_cache: bool
     ) -> Completion:
         """Extend the slot's cache to `context` and sample `token_count` tokens."""
+        settings = settings | {"n_predict": token_count, "return_tokens": True}
+        return await self._request_completion(slot_index, context, settings, reuses_cache, Completion)
+
+    async def score_tokens(
+        self, context: list[int], candidate_count: int, settings: dict[str, Any], reuses_cache: bool
+    ) -> dict[int, float]:
+        """Return the log probabilities of the likeliest tokens after `context`, whose last token must be ASCII."""
+        # The server omits them if its sample is part of a character. The bias does not change them.
+        settings = settings | {"n_predict": 1, "n_probs": candidate_count, "logit_bias": [[context[-1], 1000]]}
+        [position] = (
+            await self._request_completion(0, context, settings, reuses_cache, _Scores)
+        ).completion_probabilities
+        return {score.id: score.logprob for score in position.top_logprobs if score.logprob is not None}
+
+    async def list_stop_tokens(self, settings: dict[str, Any]) -> list[int]:
+        """The server reports them only as the bias with which it implements `ignore_eos`."""
+        settings = settings | {"n_predict": 1, "ignore_eos": True}
+        reply = await self._request_completion(0, [0], settings, False, _Settings)
+        return sorted({bias["token"] for bias in reply.generation_settings["logit_bias"]})
+
+    async def _request_completion(
+        self,
+        slot_index: int,
+        context: list[int],
+        settings: dict[str, Any],
+        reuses_cache: bool,
+        reply_type: type[Fields],
+    ) -> Fields:
         body = settings | {
             "prompt": context,
-            "n_predict": token_count,
             "id_slot": slot_index,
             "cache_prompt": reuses_cache,
-            "return_tokens": True,
             "chat_parser": _EMPTY_CHAT_PARSER,
-            "response_fields": Completion.__struct_fields__,
+            "response_fields": reply_type.__struct_fields__,
         }
-        return await self._send_request("/completion", body, Completion)
+        return await self._send_request("/completion", body, reply_type)
 
     async def _send_request(self, path: str, body: object, reply_type: type[Reply]) -> Reply:
         url = self._url + path

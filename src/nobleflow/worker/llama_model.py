@@ -9,6 +9,7 @@ import hashlib
 import os
 import re
 import time
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path, PureWindowsPath
@@ -78,10 +79,9 @@ class ModelIdentity:
         return digest.hexdigest()[:32]
 
     def assume_options(self, parts: FingerprintParts) -> "ModelIdentity":
-        """Return the identity if the server has those options of `parts` that only its process would reveal."""
-        options = [option for option in self.model_options if option.startswith(LORA_OPTION)]
-        options += [option for option in parts.model_options if not option.startswith(LORA_OPTION)]
-        return replace(self, model_options=tuple(sorted(options)))
+        """Return the identity if the server also has those options of `parts` that only its process would reveal."""
+        options = Counter(option for option in parts.model_options if not option.startswith(LORA_OPTION))
+        return replace(self, model_options=tuple(sorted((options | Counter(self.model_options)).elements())))
 
     def compute_parts(self, context_tokens: int) -> FingerprintParts:
         template_hash, prompts_hash = (
@@ -122,7 +122,9 @@ class LoadedModel:
     default_options: dict[str, Any]
     adapters: list[LoraAdapter]
     file_watcher: FileWatcher
-    has_process: bool
+    has_hidden_options: bool
+    uncertainty: str | None
+    """Why `identity` may not describe what the server computes, so that only a probe can tell."""
 
 
 async def examine_model(client: LlamaClient, model_file: Path | None, verifier: WeightsVerifier) -> LoadedModel:
@@ -146,7 +148,7 @@ async def examine_model(client: LlamaClient, model_file: Path | None, verifier: 
         }
         metadata = await asyncio.to_thread(read_metadata, shards[0])
         all_digests = " ".join([digest.hexdigest(), *hashes.values()])
-        verifier.verify_files(files, all_digests, properties.media_marker, process, seen_at)
+        is_proven = verifier.verify_files(files, all_digests, properties.media_marker, process, seen_at)
     except (OSError, ValueError) as error:
         raise LlamaServerError(f"cannot read a file of the server's model; see --model-file: {error}") from error
     prompts = [await _tokenize_sample(client, properties, messages) for messages in _SAMPLE_CONVERSATIONS]
@@ -154,7 +156,11 @@ async def examine_model(client: LlamaClient, model_file: Path | None, verifier: 
         f"{option.name} {hashes[option.file] + ':' if option.file else ''}{option.value}" for option in options
     ]
     identity = ModelIdentity(digest, properties.chat_template, prompts, tuple(sorted(model_options)))
-    return LoadedModel(properties, identity, get_default_options(metadata), adapters, file_watcher, process is not None)
+    uncertainty = None if is_proven else f"model_file={shards[0]} may have been overwritten since llama-server started"
+    if has_hidden_options := process is None or process.environment is None:
+        uncertainty = "llama-server's process or its environment is not visible here, so its options are unknown"
+    default_options = get_default_options(metadata)
+    return LoadedModel(properties, identity, default_options, adapters, file_watcher, has_hidden_options, uncertainty)
 
 
 def _locate_model_file(

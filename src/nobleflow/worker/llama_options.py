@@ -50,7 +50,7 @@ def list_model_options(process: ServerProcess | None, adapters: Sequence[LoraAda
     if process is None:
         return options
     for names, variable in _SCALAR_OPTIONS.items():
-        value = [process.environment.get(variable), *process.list_values(*names)][-1]
+        value = [(process.environment or {}).get(variable), *process.list_values(*names)][-1]
         if value is not None and value not in _PRECISE_CACHE_TYPES:
             options.append(ModelOption(names[0], _normalize_number(value)))
     for item in _list_items(process, "--override-kv"):

@@ -25,12 +25,12 @@ class FileMapping:
 
 @dataclass(frozen=True)
 class ServerProcess:
-    """The environment and the mappings are empty, and the directory None, if the system does not reveal them."""
+    """The mappings are empty, and the environment and the directory None, if the system does not reveal them."""
 
     pid: int
     latest_start_time: float
     arguments: list[str]
-    environment: dict[str, str]
+    environment: dict[str, str] | None
     working_directory: Path | None
     mappings: list[FileMapping]
 
@@ -112,7 +112,7 @@ def _inspect_process(process: psutil.Process) -> ServerProcess:
         process.pid,
         process.create_time() + _START_TIME_ERROR_SECONDS,
         process.cmdline(),
-        details["environ"] or {},
+        details["environ"],
         Path(details["cwd"]) if details["cwd"] else None,
         mappings,
     )

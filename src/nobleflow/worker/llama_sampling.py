@@ -74,14 +74,17 @@ def get_default_options(metadata: Mapping[str, object]) -> dict[str, Any]:
     return {name: _round_float32(value) for name, value in options.items()}
 
 
+def build_fixed_settings(adapters: Sequence[LoraAdapter]) -> dict[str, Any]:
+    """The scales are those of the fingerprint, even after a POST to /lora-adapters."""
+    return _FIXED_SETTINGS | {"lora": [{"id": adapter.id, "scale": adapter.scale} for adapter in adapters]}
+
+
 class ServerSampler:
     """Lets the server sample. A request's values override those of the model's entry, and these the model file's."""
 
     def __init__(self, client: LlamaClient, default_options: dict[str, Any], adapters: Sequence[LoraAdapter]) -> None:
         self._client = client
-        # The scales are those of the fingerprint, even after a POST to /lora-adapters.
-        scales = [{"id": adapter.id, "scale": adapter.scale} for adapter in adapters]
-        self._settings = default_options | _FIXED_SETTINGS | {"lora": scales}
+        self._settings = default_options | build_fixed_settings(adapters)
 
     async def sample_tokens(
         self,

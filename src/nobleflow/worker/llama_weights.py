@@ -13,7 +13,8 @@ from nobleflow.network.files import replace_file
 from nobleflow.worker.llama_client import LlamaLoadingError, LlamaServerError, LlamaStoppedError
 from nobleflow.worker.llama_process import ServerProcess
 
-TRUST_ADVICE = "give --trust-llama-server if you are sure that it has loaded this file"
+TRUST_ADVICE = "give --trust-llama-server if you are sure that it has loaded this file with the reference's options"
+INSPECTION_ADVICE = "restart llama-server and run this command on its machine, in its container and as its user"
 
 
 class _Run(msgspec.Struct):
@@ -24,6 +25,8 @@ class _Run(msgspec.Struct):
     seen_at: float
     """Every other run started later."""
     verified_digest: str = ""
+    is_proven: bool = False
+    """Otherwise the files may have been overwritten after the run had loaded them."""
 
 
 class FileWatcher:
@@ -36,7 +39,7 @@ class FileWatcher:
             is_changed = may_reload
             with contextlib.suppress(OSError):
                 if os.path.samestat(status := file.stat(), old_status):
-                    is_changed = (status.st_size, status.st_mtime_ns) != (old_status.st_size, old_status.st_mtime_ns)
+                    is_changed = _get_version(status) != _get_version(old_status)
             if is_changed:
                 return file
         return None
@@ -60,37 +63,47 @@ class WeightsVerifier:
 
     def verify_files(
         self, files: Sequence[Path], digest: str, media_marker: str, process: ServerProcess | None, seen_at: float
-    ) -> None:
-        """Raise LlamaServerError unless the run that had `media_marker` at `seen_at` has loaded `files`.
+    ) -> bool:
+        """Return whether the run that had `media_marker` at `seen_at` is proven to have loaded `files`.
 
+        Raise LlamaServerError if that is not even plausible.
         The marker is random in each run. `digest` covers all files.
         """
         run_id = f"{media_marker} {process.pid} {process.latest_start_time:.0f}" if process else media_marker
         previous_run, problem = self._run, None
         known_digest = previous_run.verified_digest if previous_run and previous_run.run_id == run_id else ""
-        if known_digest == digest:
-            pass
+        is_proven = process is not None and max(map(_get_change_time, files)) < process.latest_start_time
+        if previous_run and known_digest == digest:
+            is_proven |= previous_run.is_proven
         elif known_digest and run_id:
             problem = (
                 f"model_file={files[0]} has changed since llama-server loaded it; restart llama-server. "
                 f"If you set LLAMA_MEDIA_MARKER, delete {self._record_file} too"
             )
         elif process:
-            if file := next((file for file in files if not _has_loaded_file(process, file, file == files[0])), None):
+            if file := next((file for file in files if not _may_have_loaded(process, file, file == files[0])), None):
                 problem = f"model_file={file} has changed since llama-server loaded it; restart llama-server"
-        elif not self.is_trusted and not (
+        elif (
             previous_run and previous_run.run_id != run_id and max(map(_get_change_time, files)) < previous_run.seen_at
         ):
+            is_proven = True
+        elif not self.is_trusted:
             problem = (
                 f"model_file={files[0]} may have changed since llama-server loaded it, and its process is not visible "
                 f"here; restart llama-server and then repeat this command, or {TRUST_ADVICE}"
             )
-        self._run = _Run(run_id, seen_at, known_digest if problem else digest)
+        self._run = _Run(run_id, seen_at, known_digest if problem else digest, is_proven and not problem)
         with contextlib.suppress(OSError):  # A worker needs no writable directory.
             self._record_file.parent.mkdir(parents=True, exist_ok=True)
             replace_file(self._record_file, msgspec.json.encode(self._run))
         if problem:
             raise LlamaServerError(problem)
+        return is_proven
+
+
+def _get_version(status: os.stat_result) -> tuple[int, int, int]:
+    """A writer can restore the modification time, but not the change time."""
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def _get_change_time(file: Path) -> float:
@@ -99,7 +112,7 @@ def _get_change_time(file: Path) -> float:
     return max([file.stat().st_ctime, *(link.lstat().st_ctime for link in links)])
 
 
-def _has_loaded_file(process: ServerProcess, file: Path, is_model: bool) -> bool:
+def _may_have_loaded(process: ServerProcess, file: Path, is_model: bool) -> bool:
     """The server maps a model, unless it has --no-mmap, and reads adapters into its memory."""
     status = file.stat()
     mappings = [mapping for mapping in process.mappings if mapping.inode == status.st_ino]
@@ -107,5 +120,5 @@ def _has_loaded_file(process: ServerProcess, file: Path, is_model: bool) -> bool
         return False
     if _get_change_time(file) < process.latest_start_time:
         return True
-    # chmod, chown and ln change only that time. `cp -p` over the file does too, but truncates it.
+    # chmod, chown and ln change only that time, and so does `rsync --inplace --times`. `cp -p` truncates the file.
     return status.st_mtime < process.latest_start_time and {mapping.is_resident for mapping in mappings} == {True}

@@ -6,15 +6,16 @@ import signal
 import ssl
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from random import Random
+from typing import TypeVar
 
 import msgspec
 
 from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.credentials import CredentialStore
-from nobleflow.worker.interface import BackEnd, BackEndUnavailableError, Generator, WorkerError
+from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEnd, BackEndUnavailableError, Generator, WorkerError
 from nobleflow.worker.pause import PauseRequests
 from nobleflow.worker.routers import RouterDirectory
 from nobleflow.worker.status import (
@@ -41,6 +42,8 @@ CLAIM_TIMEOUT_SECONDS = 4.0
 _EXIT_SIGNALS = [signal.SIGINT, signal.SIGTERM]
 if sys.platform == "win32":
     _EXIT_SIGNALS.append(signal.SIGBREAK)
+
+Result = TypeVar("Result")
 
 
 class _RejectedError(WorkerError):
@@ -103,18 +106,21 @@ class WorkerRunner:
                 await asyncio.sleep(BACK_END_RETRY_SECONDS)
 
     async def _run_back_end(self) -> None:
+        if (generator := await self._run_until_signal(self._back_end.create_generator())) is None:
+            return
+        self._slot_count, self._is_waiting = generator.profile.slot_count, False
         async with asyncio.TaskGroup() as tasks:
-            creation = tasks.create_task(self._back_end.create_generator())
-            while not (creation.done() or self._signal_count):
-                await asyncio.wait([creation], timeout=POLL_INTERVAL_SECONDS)
-            if creation.cancel():
-                return
-            generator = creation.result()
-            self._slot_count, self._is_waiting = generator.profile.slot_count, False
             generator_task = tasks.create_task(self._back_end.run_generator())
             while not self._signal_count:
                 await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_agent(generator))
             generator_task.cancel()
+
+    async def _run_until_signal(self, work: Coroutine[object, object, Result]) -> Result | None:
+        async with asyncio.TaskGroup() as tasks:
+            task = tasks.create_task(work)
+            while not (task.done() or self._signal_count):
+                await asyncio.wait([task], timeout=POLL_INTERVAL_SECONDS)
+            return None if task.cancel() else task.result()
 
     def _count_signal(self, *_: object) -> None:
         self._signal_count += 1
@@ -130,6 +136,7 @@ class WorkerRunner:
     async def _run_agent(self, generator: Generator) -> None:
         """To the routers, the agents before and after a pause are like two runs of the command."""
         first_credential = self._dialer.credential = self._credentials.credential
+        self._observer.expects_refusal = generator.profile.model_fingerprint == UNVERIFIED_FINGERPRINT
         agent = self._create_agent(generator)
         agent.start()
         try:
@@ -141,7 +148,7 @@ class WorkerRunner:
             await self._serve_while(agent, lambda: not agent.jobs and agent.open_claim_count > 0, CLAIM_TIMEOUT_SECONDS)
             pending_job_count = agent.open_claim_count + sum(job.epoch > 0 for job in agent.jobs.values())
         except _RejectedError as error:
-            self._handle_rejection(error, first_credential)
+            await self._handle_rejection(error, first_credential)
             return
         finally:
             agent.close()
@@ -150,11 +157,11 @@ class WorkerRunner:
         # The event loop must still write the close frame.
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    def _handle_rejection(self, error: _RejectedError, first_credential: str) -> None:
+    async def _handle_rejection(self, error: _RejectedError, first_credential: str) -> None:
         """Raise `error` unless another agent can do better."""
         models, self._observer.served_models, self._observer.rejection_message = self._observer.served_models, [], None
         if models:
-            if not self._back_end.adapt_generator(models):
+            if await self._run_until_signal(self._back_end.adapt_generator(models)) is False:
                 raise error
         # After a change of the credential, either may be the refused one. The next agent finds out.
         elif self._dialer.credential == first_credential:

@@ -62,7 +62,7 @@ class SimulatedBackEnd:
     async def run_generator(self) -> None:
         pass
 
-    def adapt_generator(self, models: object) -> bool:
+    async def adapt_generator(self, models: object) -> bool:
         return False
 
 

@@ -96,6 +96,13 @@ class ContextLimited(Event, tag="context_limited"):
         )
 
 
+class Probing(Event, tag="probing"):
+    reason: str
+
+    def describe(self) -> str:
+        return f"Comparing llama-server's output with the reference server's, because {self.reason}."
+
+
 class Waiting(Event, tag="waiting"):
     reason: str
 
@@ -152,6 +159,9 @@ class StatusObserver(WorkerObserver):
         self.totals = Totals()
         self.rejection_message: str | None = None
         self.served_models: list[ServedModel] = []
+        """Of all routers that have refused the model since the last welcome, the latest first."""
+        self.expects_refusal = False
+        """The worker connects only to learn `served_models`."""
         self.renewed_credential: str | None = None
         self._print_event = print_event
         self._is_outage_reported = False
@@ -160,6 +170,7 @@ class StatusObserver(WorkerObserver):
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
         self._connection = Connected(welcome.worker_id, welcome.router_id, url)
+        self.served_models = []
         self.handle_recovered()
 
     def handle_recovered(self) -> None:
@@ -167,12 +178,13 @@ class StatusObserver(WorkerObserver):
         self._print_event(self._connection)
 
     def handle_disconnected(self, reason: str) -> None:
-        if not self._is_outage_reported:
+        if not self._is_outage_reported and not (self.expects_refusal and self.served_models):
             self._is_outage_reported = True
             self._print_event(Disconnected(reason))
 
     def handle_served_models(self, models: list[ServedModel]) -> None:
-        self.served_models = models
+        earlier_models = [model for model in self.served_models if model not in models]
+        self.served_models = [*models, *earlier_models] if models else []
 
     def handle_rejected(self, message: str) -> None:
         self.rejection_message = message

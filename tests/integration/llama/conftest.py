@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack, aclosing
 from pathlib import Path
 
 import aiohttp
+import psutil
 import pytest
 
 from nobleflow.worker.llama_client import LlamaClient
@@ -27,6 +28,12 @@ def llama_server_program():
     if program is None:
         (pytest.fail if os.environ.get("CI") else pytest.skip)("llama-server is not installed: run `make install`")
     return Path(program)
+
+
+@pytest.fixture
+def hide_processes(monkeypatch):
+    """As for a server on another machine."""
+    return lambda: monkeypatch.setattr(psutil, "process_iter", list)
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """A real llama-server, and the answers that it gives directly and through a worker."""
 
 import subprocess
+import time
 import uuid
 from dataclasses import dataclass
 
@@ -8,10 +9,12 @@ import aiohttp
 import msgspec
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest, ModelConfig
-from nobleflow.protocol.worker import Stop
+from nobleflow.protocol.worker import ServedModel, Stop
 from nobleflow.worker.llama_client import LlamaClient
+from nobleflow.worker.llama_process import find_server_process
 from tests.integration.llama.gguf_files import get_token_id
 from tests.support.integration.commands import run_command
+from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import wait_for_answer
 
 MESSAGES = [{"role": "user", "content": "why do tides turn"}]
@@ -44,6 +47,16 @@ class LlamaServer:
         arguments = ("--llama-server", self.url, "--model", "model", "--json", *options)
         result = await run_command("fingerprint", *arguments, cwd=directory)
         return msgspec.json.decode(result.stdout, type=ModelConfig)
+
+
+async def wait_until_start_is_past(server):
+    """A process's start time is known only to about a second."""
+    process = find_server_process(server.url, "")
+    await wait_until(lambda: time.time() > process.latest_start_time + 0.1)
+
+
+def describe_entry(entry):
+    return [ServedModel(entry.name, entry.fingerprint, entry.context_tokens, entry.fingerprint_parts)]
 
 
 async def generate_answer(router, max_tokens, *, prefix="", sampling=None, **parameters):

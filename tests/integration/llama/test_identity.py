@@ -4,18 +4,16 @@ import asyncio
 import os
 import shutil
 import subprocess
-import time
 from contextlib import aclosing
 
 import psutil
 import pytest
 
-from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
 from nobleflow.worker.llama_process import find_server_process
 from tests.integration.llama.gguf_files import write_control_vector, write_lora_adapter, write_model
-from tests.integration.llama.servers import generate_answer
+from tests.integration.llama.servers import describe_entry, generate_answer, wait_until_start_is_past
 from tests.support.integration.commands import run_command
 from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import create_back_end, get_fingerprint
@@ -26,22 +24,6 @@ def read_fingerprint(tmp_path):
     return lambda server, model_file=None: get_fingerprint(
         server.client, tmp_path / "state", model_file, is_trusted=False
     )
-
-
-@pytest.fixture
-def hide_processes(monkeypatch):
-    """As for a server on another machine."""
-    return lambda: monkeypatch.setattr(psutil, "process_iter", list)
-
-
-async def wait_until_start_is_past(server):
-    """A process's start time is known only to about a second."""
-    process = find_server_process(server.url, "")
-    await wait_until(lambda: time.time() > process.latest_start_time + 0.1)
-
-
-def describe_entry(entry):
-    return [ServedModel(entry.name, entry.fingerprint, entry.context_tokens, entry.fingerprint_parts)]
 
 
 def replace_by_rename(model_file, seed=1):
@@ -80,7 +62,7 @@ async def test_option_that_changes_the_model_is_refused_by_name(
     back_end = create_back_end(server.client, tmp_path)
     await back_end.create_generator()
     with pytest.raises(WorkerError, match=f"options that change the model differ.*{named_option}"):
-        back_end.adapt_generator(describe_entry(await reference.export_entry(tmp_path)))
+        await back_end.adapt_generator(describe_entry(await reference.export_entry(tmp_path)))
 
 
 async def test_equivalent_options_and_paths_give_one_fingerprint(start_server, read_fingerprint, tmp_path):
@@ -101,7 +83,7 @@ async def test_trusted_server_is_assumed_to_have_the_options_of_the_entry(start_
     hide_processes()
     back_end = create_back_end(server.client, tmp_path, is_trusted=True)
     generator = await back_end.create_generator()
-    assert back_end.adapt_generator(describe_entry(entry))
+    assert await back_end.adapt_generator(describe_entry(entry))
     assert generator.profile.model_fingerprint == entry.fingerprint
 
 

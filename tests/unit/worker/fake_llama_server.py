@@ -81,7 +81,7 @@ class FakeLlamaServer:
             case "/detokenize":
                 return web.json_response({"content": b"".join(map(CONTROL_TOKENS.get, body["tokens"])).decode()})
             case "/v1/models":
-                return web.json_response({"data": [{"meta": {"n_vocab": 258}}]})
+                return web.json_response({"data": [{"meta": {"n_vocab": 258, "n_params": 100, "size": 60}}]})
             case "/v1/chat/completions":
                 text = json.loads(body["grammar"].removeprefix("root ::= "))
                 reasoning, content = ReasoningSplitter(self.reasoning_format).split(text, is_final=True)
@@ -89,6 +89,11 @@ class FakeLlamaServer:
                 return web.json_response(
                     {"choices": [{"message": {"content": content, "reasoning_content": reasoning}}]}
                 )
+            case "/completion" if body.get("response_fields") == ["generation_settings"]:
+                return web.json_response({"generation_settings": {"logit_bias": [{"token": END_OF_TEXT}]}})
+            case "/completion" if "n_probs" in body and "id_slot" in body:
+                scores = [{"id": i, "logprob": -1.0 - i} for i in range(body["n_probs"])]
+                return web.json_response({"completion_probabilities": [{"top_logprobs": scores}]})
             case "/completion" if "n_probs" in body:
                 control_bytes = {i: list(text) * self.writes_special_tokens for i, text in CONTROL_TOKENS.items()}
                 candidates = [{"id": i, "bytes": control_bytes.get(i, [i])} for i in reversed(range(258))]

@@ -1,5 +1,6 @@
 """The fingerprint, vocabulary and reasoning format that `nobleflow fingerprint` takes from llama-server."""
 
+import hashlib
 import tempfile
 import time
 import tomllib
@@ -14,6 +15,7 @@ from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 from nobleflow.worker.interface import BackEndUnavailableError
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError
+from nobleflow.worker.llama_probe import build_probe_text
 from tests.support.integration.commands import run_command
 from tests.support.vocabularies import get_token_bytes
 from tests.support.waiting import wait_until
@@ -29,6 +31,10 @@ def read_fingerprint(client, tmp_path):
 
 async def test_fingerprint_is_that_of_release_0_2_0(read_fingerprint):
     assert await read_fingerprint() == "287d804b6d45a1c4ae906d73acd4d24a"
+
+
+def test_probe_text_is_that_of_release_0_6_0():
+    assert hashlib.sha256(build_probe_text().encode()).hexdigest()[:16] == "9c911bda5389ac16"
 
 
 async def test_fingerprint_of_a_remote_server_is_that_of_its_loaded_weights(client, tmp_path):
@@ -125,6 +131,7 @@ async def test_routers_can_load_the_printed_entry(server, reasoning, writes_spec
     )
     [model] = msgspec.convert(tomllib.loads(result.stdout)["models"], list[ModelConfig])
     assert model.reasoning == reasoning
+    assert (model.fingerprint_parts.probe.tolerance, len(model.fingerprint_parts.probe.scores)) == (0.15, 192)
     vocabulary = read_model_vocabulary(model)
     tokens = [get_token_bytes(vocabulary, token_id) for token_id in range(vocabulary.token_count)]
     assert tokens == [*(bytes([byte]) for byte in range(256)), b"", b"</think>" if reasoning else b""]

@@ -1,0 +1,31 @@
+"""Print how far other options of llama-server move its log probabilities, to choose a probe's tolerance.
+
+Usage: python measure_probe.py "REFERENCE COMMAND" "OTHER OPTIONS"...
+"""
+
+import asyncio
+import shlex
+import sys
+from contextlib import aclosing
+
+from llama_cluster import run_llama_server
+
+from nobleflow.worker.llama_client import LlamaClient
+from nobleflow.worker.llama_probe import export_probe, measure_distance
+
+
+async def main(command: list[str], variants: list[str]) -> None:
+    async with run_llama_server(command) as server, aclosing(LlamaClient(server.url)) as client:
+        context_tokens = (await client.get_properties()).context_tokens
+        probe = await export_probe(client, await client.list_lora_adapters(), context_tokens)
+    for options in variants:
+        async with (
+            run_llama_server(command + shlex.split(options)) as server,
+            aclosing(LlamaClient(server.url)) as client,
+        ):
+            distance = await measure_distance(client, await client.list_lora_adapters(), probe)
+        print(f"{distance:.3f} {'refused ' if distance > probe.tolerance else 'accepted'} {options}", flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main(shlex.split(sys.argv[1]), sys.argv[2:]))

@@ -1,0 +1,96 @@
+"""Verifies a llama-server by what it computes: its probabilities of the next token at fixed positions of a fixed text.
+
+It needs no access to the server's process. journal/llama-probe.md has the measurements behind the constants.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable, Sequence
+from statistics import fmean
+from typing import Any
+
+from nobleflow.protocol.generation import ModelProbe
+from nobleflow.worker.llama_client import LlamaClient, LlamaServerError, LoraAdapter
+from nobleflow.worker.llama_sampling import build_fixed_settings
+
+_QUANTIZED_TOLERANCE, _FLOAT_TOLERANCE = 0.15, 0.05
+"""Each is twice the largest distance of a correct server. With quantized weights, it rounds the activations too."""
+_GROUP_ENDS = (64, 256, 512, 1024)
+_GROUP_SIZE = 12
+"""A group is that many consecutive positions. The server evaluates the first in a batch, and the others alone."""
+_SCORES_PER_POSITION = 4
+_CANDIDATE_COUNT = 64
+_SENTENCE_COUNT = 200
+"""Each has at least 6 tokens."""
+
+_NAMES = "Alice Boris Chen Dara Elif Femi Goran Hana Ivan Jun Kofi Lena Mateo Nora Omar Priya"
+_VERBS = "bought sold found lost painted counted carried repaired"
+_NOUNS = "boats clocks lamps chairs books kites drums maps coats bells ropes stones keys cups nets wheels"
+_CITIES = "Lagos Oslo Lima Kyoto Cairo Perth Quebec Delhi"
+
+
+def build_probe_text() -> str:
+    """Every second sentence repeats an earlier one, so that the probabilities depend on distant positions.
+
+    The text must never change, because operators have stored its probabilities.
+    """
+    names, verbs, nouns, cities = map(str.split, (_NAMES, _VERBS, _NOUNS, _CITIES))
+    sentences: list[str] = []
+    for index in range(_SENTENCE_COUNT):
+        name, verb, count, noun, city, earlier = hashlib.sha256(b"%d" % index).digest()[:6]
+        sentences.append(
+            sentences[earlier % index]
+            if index % 2
+            else f"{names[name % 16]} {verbs[verb % 8]} {count} {nouns[noun % 16]} in {cities[city % 8]}."
+        )
+    return " ".join(sentences)
+
+
+async def export_probe(client: LlamaClient, adapters: Sequence[LoraAdapter], context_tokens: int) -> ModelProbe:
+    ends = {min(end, context_tokens) for end in _GROUP_ENDS}
+    positions = {position for end in ends for position in range(max(1, end - _GROUP_SIZE), end)}
+    scores = [
+        (position, token_id, round(score, 3))
+        for position, candidates in (await _score_positions(client, adapters, positions)).items()
+        for token_id, score in list(candidates.items())[:_SCORES_PER_POSITION]
+    ]
+    stop_token_ids = await client.list_stop_tokens(_build_settings(adapters))
+    metadata = await client.get_model_metadata()
+    tolerance = _QUANTIZED_TOLERANCE if metadata.size < 2 * metadata.n_params else _FLOAT_TOLERANCE
+    return ModelProbe(tuple(stop_token_ids), tuple(scores), tolerance)
+
+
+async def measure_distance(client: LlamaClient, adapters: Sequence[LoraAdapter], probe: ModelProbe) -> float:
+    """Return the mean difference from the probe's log probabilities. An absent token counts as the last candidate."""
+    candidates = await _score_positions(client, adapters, {position for position, _, _ in probe.scores})
+    return fmean(
+        abs(expected - candidates[position].get(token_id, min(candidates[position].values(), default=math.inf)))
+        for position, token_id, expected in probe.scores
+    )
+
+
+async def find_probe_difference(client: LlamaClient, adapters: Sequence[LoraAdapter], probe: ModelProbe) -> str | None:
+    """This overwrites the cache of the server's first slot."""
+    if (stop_token_ids := await client.list_stop_tokens(_build_settings(adapters))) != list(probe.stop_token_ids):
+        return f"it ends answers at {stop_token_ids=}, not {list(probe.stop_token_ids)}"
+    if (distance := await measure_distance(client, adapters, probe)) > probe.tolerance:
+        return f"its log probabilities differ by {distance=:.3f}, which exceeds tolerance={probe.tolerance}"
+    return None
+
+
+async def _score_positions(
+    client: LlamaClient, adapters: Sequence[LoraAdapter], positions: Iterable[int]
+) -> dict[int, dict[int, float]]:
+    """Each prompt extends the cache, because a model with recurrent layers cannot step back."""
+    token_ids, settings = await client.tokenize(build_probe_text()), _build_settings(adapters)
+    candidates: dict[int, dict[int, float]] = {}
+    for position in sorted(positions):
+        if not 0 < position <= len(token_ids):
+            raise LlamaServerError(f"the probe has {position=}, but its text has {len(token_ids)} tokens")
+        context = token_ids[:position]
+        candidates[position] = await client.score_tokens(context, _CANDIDATE_COUNT, settings, bool(candidates))
+    return candidates
+
+
+def _build_settings(adapters: Sequence[LoraAdapter]) -> dict[str, Any]:
+    return build_fixed_settings(adapters) | {"samplers": ["temperature"], "temperature": 0, "ignore_eos": False}
