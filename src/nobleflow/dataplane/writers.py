@@ -40,6 +40,7 @@ from nobleflow.dataplane.tables import (
     define_row,
     find_row,
     prefetch_row,
+    view_rows,
 )
 from nobleflow.protocol.vocabulary import Vocabulary
 
@@ -98,6 +99,8 @@ class WriterRow(TableRow):
     has_epoch_text: bool
     """Until a token of the epoch renders text, none is accepted, so that no blank output is charged or paid."""
     is_open: bool
+    awaits_proof: bool
+    """Its reader has not been verified yet, which its owner must do before any run is accepted."""
     is_paced: bool
     """The epoch may be older than `epoch_started_at`, so tokens beyond the speed limit are deferred, not invalid."""
 
@@ -136,6 +139,10 @@ class WriterTable(Generic[Owner]):
         text_bytes, table = np.frombuffer(bytearray(text.encode()), np.uint8), self._vocabularies
         rows, index = self.table.rows, writer.handle & INDEX_MASK
         return _replay_answer(rows, index, text_bytes, token_ids, table.boundaries, table.data, self._patterns.items)
+
+    def list_unproven_owners(self, batch: RunBatch) -> list[Owner]:
+        """Return those with `awaits_proof` for which `batch` has a run."""
+        return self.table.list_owners(_list_unproven_writers(view_rows(Run, batch.runs), self.table.rows))
 
     def accept_runs(
         self, batch: RunBatch, now: float
@@ -227,10 +234,20 @@ def _replay_answer(
     return _find_stop_token(writer, token_ids, 0, len(token_ids), boundaries, data, patterns) >= 0
 
 
+@compile_kernel
+def _list_unproven_writers(runs: Sequence[Run], writers: Sequence[WriterRow]) -> Integers:
+    """This also brings the rows into the CPU cache for `_accept_runs`."""
+    for run in runs:
+        prefetch_row(writers, run.target)
+    row_indexes, count = np.empty(len(runs), np.int64), 0
+    for run in runs:
+        if find_row(writers, run.target).awaits_proof:
+            row_indexes[count], count = run.target & INDEX_MASK, count + 1
+    return row_indexes[:count]
+
+
 @compile_helper
-def _prefetch_rows(runs: Sequence[Run], token_ids: Words, writers: Sequence[WriterRow], boundaries: Words) -> None:
-    for index in range(len(runs)):
-        prefetch_row(writers, runs[index].target)
+def _prefetch_entries(runs: Sequence[Run], token_ids: Words, writers: Sequence[WriterRow], boundaries: Words) -> None:
     end = 0
     for index in range(len(runs)):
         writer, start, end = find_row(writers, runs[index].target), end, end + int(runs[index].token_count)
@@ -248,7 +265,7 @@ def _accept_runs(
     patterns: Words,
     now: float,
 ) -> tuple[Integers, Any, Words, Any]:
-    _prefetch_rows(runs, token_ids, writers, boundaries)
+    _prefetch_entries(runs, token_ids, writers, boundaries)
     segment_numbers, accepted_runs = np.empty(len(runs), np.int64), create_runs(len(runs))
     accepted_ids, events = np.empty(len(token_ids), np.uint32), create_events(len(runs))
     run_count = id_count = event_count = run_end = 0

@@ -30,7 +30,12 @@ _ALTERNATIVES = [
     ],
     [{"streams.segments.table._MAX_ENTRY_BYTES": 1}, {"streams.segments.table._MAX_ENTRY_BYTES": 200}],
     [{"streams.leader.subscriptions._BACKLOG_TOKENS": 3}, {"streams.leader.subscriptions._BACKLOG_TOKENS": 16}],
-    [{"streams.readers.ended_streams._CACHED_STREAM_COUNT": 1}],
+    [
+        {
+            "streams.readers.ended_streams._CACHED_STREAM_COUNT": 1,
+            "streams.leader.stream_leader._MIN_DEFERRAL_SECONDS": 0,
+        }
+    ],
     [{"journal.consensus.leadership.MAX_APPEND_BYTES": 300}],
     [{"journal.consensus.segment_log.RECENT_ENTRY_COUNT": 2}],
     [

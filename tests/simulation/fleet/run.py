@@ -60,6 +60,9 @@ class FleetClient:
     def verify_client(self, callback):
         callback()
 
+    def verify_response(self, callback):
+        return True
+
     def start(self, info, output):
         self.receipt = info.receipt
         self._run.clients_by_receipt[info.receipt] = self

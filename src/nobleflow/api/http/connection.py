@@ -80,7 +80,6 @@ class ClientConnection:
         "_keeps_connection",
         "_owner",
         "_prefix_limit_bytes",
-        "_response_offset",
         "_sent_prefix_bytes",
         "_task",
         "_unread_body_bytes",
@@ -89,6 +88,7 @@ class ClientConnection:
         "loop",
         "next_check_at",
         "observer",
+        "response_offset",
         "transport",
     )
 
@@ -108,7 +108,7 @@ class ClientConnection:
         """Of the response that has been started."""
         self._sent_prefix_bytes = 0
         self._prefix_limit_bytes = _PROBE_PREFIX_BYTES
-        self._response_offset: int | None = None
+        self.response_offset: int | None = None
         """The bytes that precede the response that has been started, unless its client had half-closed by then."""
         self._awaits_fin = self._is_resumable = False
         self._is_first_request = self._keeps_connection = True
@@ -197,9 +197,16 @@ class ClientConnection:
             self._input_ended_at = self.loop.time()  # The FIN is behind unread input.
         return max(0.0, self._input_ended_at + HALF_CLOSE_SECONDS - self.loop.time())
 
+    def has_acknowledged_response(self) -> bool:
+        """A TCP proxy still acknowledges data after it has passed on its client's close, so that is excluded."""
+        offset, transport = self.response_offset, self.transport
+        if offset is None or transport.is_closing():
+            return False
+        return transport.count_acknowledged_bytes() > offset and not self.compute_reset_wait_seconds()
+
     def has_closed_before_response(self) -> bool:
         """After a reset, return whether the client's FIN crossed the response and acknowledged none of it."""
-        offset = self._response_offset
+        offset = self.response_offset
         return offset is not None and self._is_input_ended and self.transport.count_acknowledged_bytes() <= offset
 
     def write_probe(self) -> bool:
@@ -239,7 +246,7 @@ class ClientConnection:
             self._set_close_mode(_RESET_ON_CLOSE)
             self._is_close_delimited, self._keeps_connection = True, False
         self._task, self._keepalive = None, keepalive
-        self._response_offset = None if self._is_input_ended else self.transport.count_written_bytes()
+        self.response_offset = None if self._is_input_ended else self.transport.count_written_bytes()
         self.transport.write(self._encode_head(response) + response.body)
 
     def finish_response(self, last_data: bytes, *, keeps_connection: bool = True, is_resumable: bool = False) -> None:

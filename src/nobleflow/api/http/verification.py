@@ -16,10 +16,12 @@ class ClientVerification:
 
     __slots__ = ("_callback", "_connection", "_keepalive_required_after", "_required_bytes", "_timer")
 
-    def __init__(self, connection: ClientConnection, callback: Callable[[], None]) -> None:
+    def __init__(self, connection: ClientConnection, callback: Callable[[], None], *, counts_response: bool) -> None:
+        """`counts_response`: the question is older than the response, so any of its bytes is a proof too."""
         self._connection, self._callback = connection, callback
         self._timer: asyncio.TimerHandle | None = None
-        written_bytes = connection.transport.count_written_bytes()
+        offset = connection.response_offset if counts_response else None
+        written_bytes = connection.transport.count_written_bytes() if offset is None else offset
         has_probe = connection.write_probe()
         self._required_bytes = written_bytes + 1 if has_probe else written_bytes
         self._keepalive_required_after = None if has_probe else connection.loop.time()

@@ -34,6 +34,10 @@ from nobleflow.streams.state import StreamState
 logger = logging.getLogger(__name__)
 
 _CLOSED_CALL_MESSAGE = "the call has been closed"
+_MIN_DEFERRAL_SECONDS = 0.2
+"""A first token that is predicted earlier could precede the client's delayed ACK. See journal/deferred-proofs.md."""
+_MAX_DEFERRAL_SECONDS = 1.0
+"""After this, a periodic check asks for the proof, so that a silent client does not keep its slot for long."""
 
 
 class StreamLeader:
@@ -118,7 +122,9 @@ class StreamLeader:
         accepted_at = self._segment.convert_to_unix_time(now)
         self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at))
         self._handoff.use_slot(registry_id, offer, now)
-        self._subscriptions.add_caller(subscription, now)
+        defers_proof = offer.first_token_seconds >= _MIN_DEFERRAL_SECONDS and not self._caller.is_receipt_withheld
+        self._subscriptions.add_caller(subscription, now, defers_proof=defers_proof)
+        self._writer.set_awaits_proof(defers_proof)
         self._caller.set_sole_reader(subscription.reader_id)
         self._update_billing_state(now)
 
@@ -205,6 +211,8 @@ class StreamLeader:
         subscriptions.check_timeouts(read_at)
         if self._phase >= Phase.ENDING:
             return
+        if self.state.info and self._segment.convert_to_unix_time(now) > self.state.accepted_at + _MAX_DEFERRAL_SECONDS:
+            self.require_proof(now)
         self._update_billing_state(now)
         self._handoff.expire_leases(read_at, now)
         self.advance_handoff(now)
@@ -323,7 +331,15 @@ class StreamLeader:
 
     # Readers.
 
+    def require_proof(self, now: float) -> None:
+        """End the deferral of the caller's verification. It must precede every token, and every event of a reader."""
+        if self._writer.row.awaits_proof:
+            self._writer.set_awaits_proof(False)
+            if not self._subscriptions.end_deferral():
+                self._update_billing_state(now)
+
     def receive_subscribe(self, process_id: ProcessId, request: Subscribe, now: float) -> None:
+        self.require_proof(now)
         if self._is_withdrawn:
             self._subscriptions.answer_request(process_id, request, now, is_withheld=self.state.end is None)
             return
@@ -357,6 +373,7 @@ class StreamLeader:
     def verify_readers(self, now: float) -> None:
         """Accept no token until a client has acknowledged new data."""
         if self.state.info and self._phase < Phase.ENDING:
+            self.require_proof(now)
             self._subscriptions.replace_challenges(now)
             if self._caller.is_receipt_withheld or not self._must_withhold_stream():
                 self._subscriptions.publish_update()
@@ -366,6 +383,7 @@ class StreamLeader:
         return not self.state.end and (self._caller.awaits_return_record or self._caller.is_receipt_withheld)
 
     def receive_unsubscribe(self, request: Unsubscribe, now: float) -> None:
+        self.require_proof(now)
         was_attached = request.reader_id in self._subscriptions
         self._subscriptions.remove_reader(request.reader_id)
         if was_attached:
@@ -398,6 +416,7 @@ class StreamLeader:
         if query.cancels:
             self.cancel_stream(now)
         elif query.reports_close and query.request_id not in self._waiting_queries:
+            self.require_proof(now)
             self._caller.handle_close(now, lacks_receipt=query.reports_close.lacks_receipt)
             if query.reports_close.ends_call and not self.request.is_background:
                 # The call's connections may be half-open, and must not count as other readers.

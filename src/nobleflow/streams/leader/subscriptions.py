@@ -87,6 +87,7 @@ class Subscriptions:
     __slots__ = (
         "_caller",
         "_context",
+        "_deferred_reader_id",
         "_is_answer_complete",
         "_live_readers",
         "_outbox",
@@ -112,6 +113,8 @@ class Subscriptions:
         self.lost_at = context.clock.monotonic() if state.info else None
         """When the last reader was last heard, unless it left by itself. Those of an inherited stream were cut off."""
         self.vocabulary: Vocabulary | None = None
+        self._deferred_reader_id: int | None = None
+        """The caller counts as verified, and gets no challenge, until `end_deferral`. It is the only reader so far."""
 
     def __contains__(self, reader_id: int) -> bool:
         return reader_id in self._subscriptions
@@ -121,6 +124,8 @@ class Subscriptions:
         return not self._subscriptions
 
     def get_presence(self) -> ReaderPresence:
+        if self._deferred_reader_id is not None:
+            return ReaderPresence.VERIFIED
         for entry in self._subscriptions.values():
             if entry.is_verified:
                 return ReaderPresence.VERIFIED
@@ -208,8 +213,20 @@ class Subscriptions:
         if self._subscriptions:
             self._update_readers()
 
-    def add_caller(self, request: Subscribe, now: float) -> None:
+    def end_deferral(self) -> bool:
+        """Return whether the caller has acknowledged its receipt. Otherwise its verification begins."""
+        reader_id, self._deferred_reader_id = self._deferred_reader_id, None
+        assert reader_id is not None
+        subscription, reader = self._subscriptions[reader_id], self._context.local_readers.get(reader_id)
+        if reader and reader.is_started:
+            subscription.is_verified = reader.verify_response(subscription.challenge)
+        elif self._state.info:  # The update with the receipt is still queued.
+            self._send_update(reader_id, subscription)
+        return subscription.is_verified
+
+    def add_caller(self, request: Subscribe, now: float, *, defers_proof: bool) -> None:
         """Attach the local reader of a new stream, which has nothing to tell it yet."""
+        self._deferred_reader_id = request.reader_id if defers_proof else None
         self._subscriptions[request.reader_id] = _Subscription(
             self._outbox.local_id,
             inf,
@@ -314,7 +331,7 @@ class Subscriptions:
             update = ReaderUpdate(reader_id, state.info, None, state.token_count, state.end)
         else:
             update = ReaderUpdate(reader_id, None, None, 0, None)
-        update.challenge = subscription.get_open_challenge()
+        update.challenge = None if reader_id == self._deferred_reader_id else subscription.get_open_challenge()
         update.requires_proof = self._requires_proof(is_non_streaming=subscription.is_non_streaming)
         self._outbox.send(subscription.process_id, update)
 

@@ -99,6 +99,9 @@ class StreamWriter:
     def schedule_checks(self, quiet_until: float, *, may_have_timeouts: bool) -> None:
         self.row.quiet_until, self.row.may_have_timeouts = quiet_until, may_have_timeouts
 
+    def set_awaits_proof(self, awaits_proof: bool) -> None:
+        self.row.awaits_proof = awaits_proof
+
     def set_enabled(self, is_enabled: bool, now: float) -> None:
         """The time without a reader is not a stall."""
         if is_enabled and self.row.next_offset:

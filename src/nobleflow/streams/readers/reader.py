@@ -257,13 +257,24 @@ class Reader:
 
     def _receive_challenge(self, update: ReaderUpdate) -> None:
         """A buffered response has few bytes for probes, so its client is verified only if the leader requires it."""
-        if update.challenge is None or update.challenge == self._challenge or update.end:
+        if update.challenge is None or update.end:
+            return
+        if update.challenge == self._challenge:
+            if update.challenge == self._answered_challenge and self.lease and self.lease.is_local:
+                self.subscribe(self._context.clock.monotonic())  # `verify_response` has overtaken a queued request.
             return
         self._challenge = update.challenge
         if self.is_non_streaming and not update.requires_proof:
             self._answer_challenge(update.challenge)
         else:
             self.sink.verify_client(partial(self._answer_challenge, update.challenge))
+
+    def verify_response(self, challenge: float) -> bool:
+        """Return whether the client has acknowledged the response, which began after `challenge`, or answer later."""
+        self._challenge = challenge
+        if is_verified := self.sink.verify_response(partial(self._answer_challenge, challenge)):
+            self._answered_challenge = challenge
+        return is_verified
 
     def _answer_challenge(self, challenge: float) -> None:
         if challenge == self._challenge:

@@ -329,6 +329,8 @@ class SegmentTable:
     def receive_runs(self, batch: RunBatch, now: float) -> None:
         """Propose the tokens that pass their streams' fences, and only then any END that they cause."""
         writers = self.context.writers
+        for leader in writers.list_unproven_owners(batch):
+            leader.require_proof(now)
         accepted_batches, events = writers.accept_runs(batch, now)
         for segment_number, accepted_batch in accepted_batches:
             self._segments_by_number[segment_number].propose_tokens(accepted_batch)
