@@ -30,6 +30,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
 | [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
+| [Load balancing](load-balancing.md) | Shifting clients and workers from busy routers and processes |
 | [A slow ledger](ledger-overload.md) | A collapse at the peak, a window for ledger calls, and backoff in the clients |
 | [Configuration reload](config-reload.md) | Changing models without a restart, half-written files, and routers that differ |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |

@@ -184,7 +184,9 @@ class Call {
     }
     this.#closure.signal.throwIfAborted();
     const url = `${routerUrl}${path}${this.#query.size ? "?" : ""}${this.#query}`;
-    const init = { ...this.#init, method, headers: this.#headers, body };
+    const redirectHeaders = method === "POST" ? this.#failover.takeRedirectHeaders() : {};
+    const headers = new Headers([...this.#headers, ...Object.entries(redirectHeaders)]);
+    const init = { ...this.#init, method, headers, body };
     const countFinalError = () => this.#finalErrorCount++;
     return new Attempt(this.#pool, url, init, timeoutMs, this.#isStreaming, countFinalError);
   };
@@ -344,7 +346,11 @@ class Attempt {
       const body = await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
       const isRetryable = (status >= 500 && headers.get("X-Should-Retry") !== "false") || (isResuming && status === 429);
       const message = `status=${status} with body=${body.slice(0, 400)}`;
-      if (isRetryable) throw Object.assign(new TypeError(message), { retryableStatus: status });
+      if (isRetryable) {
+        const { code, router_urls: routerUrls } = parseFields(body)?.error ?? {};
+        if (code === "redirected") countFinalError();
+        throw Object.assign(new TypeError(message), { retryableStatus: status, routerUrls });
+      }
       if (status >= 400) countFinalError();
       const result = new Response(body || null, response);
       // The final 5xx of a whole answer is the stream's result, which every attempt would get.

@@ -235,6 +235,7 @@ class Stream {
     if (this.receipt === null) {
       // The key makes every attempt name the same stream, even one whose answer was lost.
       const headers = { "Content-Type": "application/json", "Idempotency-Key": this.#idempotencyKey };
+      Object.assign(headers, failover.takeRedirectHeaders());
       if (this.#attemptCount !== null) headers["Nobleflow-Attempt"] = this.#attemptCount++;
       this.#mayBeAccepted ||= this.#attemptCount !== null && !failover.signal?.aborted;
       const options = { method: "POST", headers, body: this.#body };
@@ -323,6 +324,7 @@ export class Failover {
   #firstFailureTime = null;
   #lastFailureTime = performance.now();
   #hasProgressed = false;
+  #hasSentRequest = false;
   #hasGivenUp = false;
   #hasExtendedTimeouts = false;
   #unavailableCount = 0;
@@ -348,6 +350,13 @@ export class Failover {
 
   get mayHedge() {
     return this.pool.hedgeBudget >= 1 && this.#refusalBackoffMs === 0;
+  }
+
+  /** A busy router may send a new stream's first attempt to another. A single URL may be a load balancer's. */
+  takeRedirectHeaders() {
+    const allowsRedirect = this.pool.urls.length > 1 && !this.#hasSentRequest;
+    this.#hasSentRequest = true;
+    return allowsRedirect ? { "Nobleflow-Redirect": "true" } : {};
   }
 
   startWait() {

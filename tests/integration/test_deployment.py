@@ -33,7 +33,7 @@ class Deployment:
         self.secrets_file = directory / "secrets.json"
         self.public_port, self.ledger_port = allocate_port(), allocate_port()
         self.public_url = f"https://{HOST}:{self.public_port}"
-        self.router_ports = {f"router-{number}": allocate_port(3) for number in (1, 2, 3)}
+        self.router_ports = {f"router-{number}": allocate_port(4) for number in (1, 2, 3)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.ca_options = ["--tls-ca-file", self.certificates.ca_file]
 
@@ -70,7 +70,7 @@ class Deployment:
         replacements = {'"router-1"': f'"{router_id}"', "/var/lib/nobleflow/router": str(self.directory / router_id)}
         replacements["# simulate = true"] = "simulate = true"
         config_file = self._copy_example("router.toml", replacements | {"0.0.0.0": "127.0.0.1"}, f"{router_id}-")
-        ports = ["--port", port, "--worker-port", port + 1, "--peer-port", port + 2]
+        ports = ["--port", port, "--worker-port", port + 1, "--peer-port", port + 2, "--weight-port", port + 3]
         self.start_process(router_id, *NOBLEFLOW, "router", "--config", config_file, "--processes", 1, *ports)
 
     def start_process(self, name: str, *command: object) -> None:
@@ -97,6 +97,7 @@ class Deployment:
             for offset, example_port in enumerate((8400, 8401, 8500)):
                 text = text.replace(f"{router_id}.example.com:{example_port}", f"{HOST}:{port + offset}")
             text = text.replace(f"{router_id}.example.com port 8400", f"{HOST} port {port}")
+            text = re.sub(rf"(?m)^ *server {router_id} .*", rf"\g<0> agent-port {port + 3}", text)
         text = re.sub(r"ledger_addresses = .*", f'ledger_addresses = ["{HOST}:{self.ledger_port}"]', text)
         text = re.sub(r"router-\d\.example\.com", HOST, text)
         text = re.sub(r"/etc/(nobleflow|haproxy)", str(self.directory), text)
@@ -156,6 +157,9 @@ async def test_only_tls_is_served_and_operator_routes_stay_private(deployment: D
         writer.close()
     assert await deployment.get_status_code(f"http://{HOST}:{port}/healthz") is None
     assert await deployment.get_status_code(f"https://{HOST}:{port}/metrics") == 401
+    reader, writer = await asyncio.open_connection(HOST, port + 3)
+    assert await reader.read() == b"100%\n", "the weight port answers this, and reads nothing"
+    writer.close()
     for path in ("/metrics", "/admin/status", "/management/v1/transfers"):
         assert await deployment.get_status_code(deployment.public_url + path) == 404
 

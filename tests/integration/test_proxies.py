@@ -1,18 +1,22 @@
 """Real proxies in front of a router: nginx with its defaults, and HAProxy with the files of deploy/."""
 
 import asyncio
+import contextlib
 import ctypes
 import re
 import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
+import openai
 import pytest
 
+from nobleflow.api.redirects import serve_weight
 from nobleflow.localcluster.system import require_privileges
 from nobleflow.network.event_loop import run_event_loop
-from tests.support.integration.openai_clients import LANGUAGES, Answer
+from tests.support.integration.openai_clients import LANGUAGES, MESSAGES, Answer
 from tests.support.integration.operations import DEPLOY_DIRECTORY
 from tests.support.integration.probe import ProbeFactory
 from tests.support.integration.proxies import run_proxy
@@ -24,7 +28,7 @@ from tests.support.unit.api import (
     wait_for_reader,
 )
 from tests.support.waiting import wait_until
-from tests.unit.api.fakes import parse_events, serve_api
+from tests.unit.api.fakes import API_KEY, MODEL, parse_events, serve_api
 
 CLONE_NEWNET = 0x40000000
 NGINX_CONFIG = """
@@ -79,6 +83,49 @@ async def test_client_that_offers_http_2_to_haproxy_notices_a_cut_response(
             assert await curl.stdout.readexactly(4) == b"text"
             has_text.set()
             assert await curl.wait() != 0
+
+
+async def test_haproxy_deals_the_calls_of_a_plain_sdk_by_the_routers_weights(
+    tmp_path: Path, allocate_port: Callable[..., int]
+) -> None:
+    port, weight_ports, stats_port = allocate_port(), [allocate_port() for _ in range(3)], allocate_port()
+    balancers = [SimpleNamespace(router_shed_share=share) for share in (0.5, 0.0, 0.0)]
+
+    async def read_weight() -> int:
+        reader, writer = await asyncio.open_connection("127.0.0.1", stats_port)
+        with contextlib.closing(writer):
+            writer.write(b"get weight clients/router-1\n")
+            return int((await reader.read()).split()[0])
+
+    async def start_calls(count: int, expected_weight: int) -> list[int]:
+        async def has_weight() -> bool:
+            return await read_weight() == expected_weight
+
+        await wait_until(has_weight)
+        for _ in range(count):
+            call = sdk.chat.completions.create(model=MODEL.name, messages=MESSAGES, stream=True)
+            await stack.enter_async_context(await call)
+        return [len(router.stream_service.streams) for router in routers]
+
+    async with contextlib.AsyncExitStack() as stack:
+        routers = [await stack.enter_async_context(serve_api()) for _ in range(3)]
+        config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().partition("backend workers\n")[0]
+        config = config.replace("maxconn 100000", f"maxconn 200\n    stats socket ipv4@127.0.0.1:{stats_port}")
+        config = re.sub(r"(?m)^ *(default-server check|use_backend workers) .*", "", config)
+        config = re.sub(r":443 ssl crt \S+ alpn \S+", f"127.0.0.1:{port}", config)
+        for number, (router, weight_port, balancer) in enumerate(zip(routers, weight_ports, balancers, strict=True), 1):
+            config = re.sub(rf"router-{number}\.example.*", f"127.0.0.1:{router.port} agent-port {weight_port}", config)
+            stack.callback(asyncio.create_task(serve_weight("127.0.0.1", weight_port, balancer)).cancel)
+            router.context.redirects.set_targets(1.0, {"http://127.0.0.1:1": 1.0})
+        (tmp_path / "haproxy.cfg").write_text(config)
+        await stack.enter_async_context(run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"))
+        headers = {"Nobleflow-Redirect": "true"}
+        sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=API_KEY, default_headers=headers)
+        await stack.enter_async_context(sdk)
+
+        assert await start_calls(50, expected_weight=50) == pytest.approx([10, 20, 20], abs=1)
+        balancers[0].router_shed_share = 0.0
+        assert await start_calls(10, expected_weight=100) == pytest.approx([20, 20, 20], abs=1)
 
 
 def build_haproxy_config(router_port: int) -> str:

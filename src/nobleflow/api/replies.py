@@ -15,6 +15,8 @@ logger = logging.getLogger(__name__)
 def add_common_headers(request: Request, response: Response) -> Response:
     response.headers["X-Content-Type-Options"] = "nosniff"
     response.headers.update(build_cors_headers(request))
+    if (split := request.context.closed_connections).share and split.select_target():
+        response.keeps_connection = False
     return response
 
 

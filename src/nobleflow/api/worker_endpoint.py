@@ -18,6 +18,7 @@ from nobleflow.api.http.websocket import (
 )
 from nobleflow.connections.causes import CPU_SHARE
 from nobleflow.connections.connection import Connection
+from nobleflow.connections.siblings import SiblingExchange
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.connections.websocket_frames import BINARY, CLOSE, PING, PONG, encode_websocket_frame
 from nobleflow.network.websocket_upgrade import AUTHENTICATION_CHALLENGE
@@ -63,8 +64,14 @@ class WorkerEndpoint:
         self.rejection_count = 0
         self._secrets = secrets
 
-    def start(self, table: ConnectionTable, listener: socket.socket, max_connections: int) -> None:
-        table.listen(listener, lambda connection: _WorkerSocket(self, connection), max_connections)
+    def start(
+        self,
+        table: ConnectionTable,
+        listener: socket.socket,
+        max_connections: int,
+        siblings: SiblingExchange | None = None,
+    ) -> None:
+        table.listen(listener, lambda connection: _WorkerSocket(self, connection), max_connections, siblings)
 
     def close_revoked_connections(self) -> None:
         """The pool sees a lost worker, so its streams are handed off and it earns nothing for them."""

@@ -66,6 +66,9 @@ def run_bench(
     server_cpus: Annotated[
         str | None, typer.Option(metavar="FIRST-LAST", help="Pins each router process to one of these CPUs.")
     ] = None,
+    slow_cpus: Annotated[
+        str | None, typer.Option(metavar="FIRST-LAST", help="Halves the speed of these CPUs. Needs root.")
+    ] = None,
     tls: Annotated[bool, typer.Option("--tls", help="Encrypt every connection. Clients resume no session.")] = False,
     report: ReportOption = None,
     history: HistoryOption = None,
@@ -77,12 +80,14 @@ def run_bench(
 ) -> None:
     """Run a workload and its faults on a new local cluster, check the history and report the figures."""
     _require_fast_path()
+    from nobleflow.bench.contention import halve_cpu_speeds
     from nobleflow.bench.host import HostOptions
     from nobleflow.bench.node_faults import needs_disk_faults, needs_network_faults
     from nobleflow.bench.run import run_on_local_cluster
 
     router_options = dict(map(_parse_router_option, router_option or ()))
-    cpus = () if server_cpus is None else _parse_cpu_range(server_cpus)
+    cpus = () if server_cpus is None else _parse_cpu_range("server_cpus", server_cpus)
+    contended_cpus = () if slow_cpus is None else _parse_cpu_range("slow_cpus", slow_cpus)
     with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
         faults = [fault for fault in run.workload.faults if fault.start_s < run.workload.duration_s]
         config = ClusterConfig(
@@ -98,7 +103,8 @@ def run_bench(
             disk_faults=any(map(needs_disk_faults, faults)),
         )
         options = HostOptions(history_directory=run.history_directory, process_count=load_processes)
-        run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, api, config, options))
+        with halve_cpu_speeds(contended_cpus):
+            run_event_loop(run_on_local_cluster(workload_file.stem, run.workload, scale, api, config, options))
         for log_file in config.directory.glob("logs/*.log"):
             shutil.move(log_file, run.log_directory)
         shutil.rmtree(config.directory)
@@ -109,6 +115,7 @@ def run_bench(
             processes_per_router=processes_per_router,
             ledger=ledger,
             server_cpus=server_cpus,
+            slow_cpus=slow_cpus,
             tls=tls,
             router_options=router_options,
         )
@@ -303,11 +310,11 @@ def _print_node_faults(settings: RunSettings) -> None:
     )
 
 
-def _parse_cpu_range(text: str) -> range:
+def _parse_cpu_range(name: str, text: str) -> range:
     match = re.fullmatch(r"([0-9]{1,4})-([0-9]{1,4})", text)
     cpus = range(int(match[1]), int(match[2]) + 1) if match else range(0)
     if not cpus or not os.sched_getaffinity(0).issuperset(cpus):
-        raise ConfigError(f"server_cpus={text!r} must be a range of usable CPUs, such as 0-3")
+        raise ConfigError(f"{name}={text!r} must be a range of usable CPUs, such as 0-3")
     return cpus
 
 

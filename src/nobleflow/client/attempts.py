@@ -15,7 +15,7 @@ from nobleflow.client.events import EventParser
 from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader, ValueT
 from nobleflow.protocol.client_api import ErrorDocument
-from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE
+from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, REDIRECT_CODE
 
 ATTEMPT_ERRORS = (ApiError, aiohttp.ClientError, OSError)
 """What one attempt can raise; OSError includes TimeoutError. `handle_failure` decides what is final."""
@@ -49,7 +49,8 @@ class _NativeAttempt(ABC, Generic[ValueT]):
         async with asyncio.timeout(self._request.read_timeout_seconds):
             if response.status not in self._SUCCESS_STATUSES:
                 error = _parse_error(response.status, await response.read())
-                self.is_rejected = error.status == 429 or error.message == LEDGER_OVERLOAD_MESSAGE
+                is_shed = error.code == REDIRECT_CODE or error.message == LEDGER_OVERLOAD_MESSAGE
+                self.is_rejected = error.status == 429 or is_shed
                 raise error
             return await self._read_body(response)
 

@@ -72,6 +72,7 @@ class Failover:
         self._first_failure_time: float | None = None
         self._last_failure_time = self._wait_started_at
         self._has_progressed = False
+        self._has_sent_request = False
         self._has_given_up = False
         self._has_extended_timeouts = False
         self._unavailable_count = 0
@@ -83,6 +84,11 @@ class Failover:
         """A hedge would compete with the upload for the same link, so it waits for that."""
         seconds = self.pool.hedge_after_seconds
         return None if seconds is None else seconds + self._upload_seconds
+
+    def take_redirect_headers(self) -> dict[str, str]:
+        """A busy router may send a new stream's first attempt to another. A single URL may be a load balancer's."""
+        allows_redirect, self._has_sent_request = len(self.pool.urls) > 1 and not self._has_sent_request, True
+        return {"Nobleflow-Redirect": "true"} if allows_redirect else {}
 
     def start_wait(self) -> None:
         if self._has_given_up:  # The application reads again.

@@ -16,6 +16,7 @@ import openai
 from nobleflow.client.errors import ApiError
 from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.inherited_sockets import trace_request
+from nobleflow.protocol.errors import REDIRECT_CODE
 
 _MAX_TIMED_OUT_CALLS = 1024
 _ROUTE_PATTERN = re.compile(r".*(/(chat/completions|responses|models)(/.*)?)")
@@ -127,7 +128,10 @@ class OpenAiCall:
                 query = query.set("include_usage", includes_usage)
         else:
             timeout_seconds = max(min(timeout_seconds, self._get_remaining_seconds()), 0.001)
-        return self._build_request(method, router_url + path, timeout_seconds, query, body)
+        attempt = self._build_request(method, router_url + path, timeout_seconds, query, body)
+        if method == "POST":
+            attempt.headers.update(self.failover.take_redirect_headers())
+        return attempt
 
     @property
     def needs_close_report(self) -> bool:
@@ -162,6 +166,9 @@ class OpenAiCall:
         """Raise TransportError if the caller cannot use `response`. An error response must have been read."""
         status = response.status_code
         is_retryable = status >= 500 and response.headers.get("X-Should-Retry") != "false"
+        if is_retryable and (error := _parse_fields(response.content).get("error")) and _is_redirect(error):
+            self.failover.suggested_urls = error["router_urls"]
+            self._final_error_count += 1
         if is_retryable or (self._is_streaming and not is_event_stream(response)):
             error_type = _ErrorStatusError if is_retryable or status == 429 else _RefusedResumptionError
             raise error_type(response)
@@ -232,6 +239,10 @@ class OpenAiCall:
 
 def is_event_stream(response: httpx2.Response) -> bool:
     return response.status_code == 200 and "text/event-stream" in response.headers.get("Content-Type", "")
+
+
+def _is_redirect(error: object) -> bool:
+    return isinstance(error, dict) and error.get("code") == REDIRECT_CODE
 
 
 def _find_router_path(url: httpx2.URL) -> str:

@@ -204,6 +204,7 @@ class AsyncStream:
         if self.receipt is None:
             # The key makes every attempt name the same stream, even one whose answer was lost.
             headers = {"Idempotency-Key": self._idempotency_key, "Content-Type": "application/json"}
+            headers |= self._failover.take_redirect_headers()
             if self._attempt_indexes:
                 headers["Nobleflow-Attempt"] = str(next(self._attempt_indexes))
             timeout_seconds = self._failover.response_timeout_seconds

@@ -14,7 +14,8 @@ from nobleflow.protocol.identifiers import ProcessId
 
 _INTEGER, _FLOAT = np.dtype("<i8"), np.dtype("<f4")
 _PROCESS_KEY = ""
-_IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT, _IS_DRAINING = _PROCESS_COLUMNS = range(5)
+_IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT, _IS_DRAINING = range(5)
+_BUSY_RATIO, _MEAN_SHED_SHARE, _MEAN_READER_COUNT = range(5, _PROCESS_COLUMN_COUNT := 8)
 _POOL_FIELDS = fields(PoolLoad)
 """They follow a first column that is 1 if the process has the pool, even an empty one."""
 _SLOT_COLUMNS = [1 + PoolLoad.__struct_fields__.index(name) for name in ("free_slot_count", "preemptible_slot_count")]
@@ -42,7 +43,7 @@ class HeartbeatTable:
         self._reset_times: NDArray[np.float64] = np.zeros(1)
         """When the link to each was last reset."""
         self._is_alive: NDArray[np.bool_] = np.zeros(1, bool)
-        self._loads: dict[str, NDArray[np.float32]] = {_PROCESS_KEY: np.zeros((1, len(_PROCESS_COLUMNS)), _FLOAT)}
+        self._loads: dict[str, NDArray[np.float32]] = {_PROCESS_KEY: np.zeros((1, _PROCESS_COLUMN_COUNT), _FLOAT)}
 
     # Rows.
 
@@ -79,7 +80,10 @@ class HeartbeatTable:
         self._versions[row] += 1
         self._times[row] = now
         values = {model: (True, *astuple(pool)) for model, pool in load.pools.items()}
-        values[_PROCESS_KEY] = False, load.is_serving, load.accepts_segments, load.stream_count, load.is_draining
+        values[_PROCESS_KEY] = (
+            *(False, load.is_serving, load.accepts_segments, load.stream_count, load.is_draining),
+            *(load.busy_ratio, load.mean_shed_share, load.mean_reader_count),
+        )
         self._add_models(values)
         for key, matrix in self._loads.items():
             matrix[row] = values.get(key, 0)
@@ -166,6 +170,9 @@ class HeartbeatTable:
             int(process[_STREAM_COUNT]),
             pools,
             bool(process[_IS_DRAINING]),
+            process[_BUSY_RATIO],
+            process[_MEAN_SHED_SHARE],
+            process[_MEAN_READER_COUNT],
         )
 
     def sum_pool_loads(self, model: str) -> PoolLoad:

@@ -1,7 +1,7 @@
 """The view of the cluster that a router process acts on. Safety never depends on it."""
 
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
 
@@ -9,6 +9,9 @@ from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.pool_load import PoolLoad as PoolLoad
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.versions import SUPPORTED_VERSIONS, VersionRange
+
+if TYPE_CHECKING:
+    from nobleflow.cluster.load_balancing import LoadBalancer
 
 
 class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
@@ -22,6 +25,11 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     pools: dict[str, PoolLoad] = {}
     is_draining: bool = False
     """It is about to exit. For a dead process, this tells a graceful stop from a failure."""
+    busy_ratio: float = 0.0
+    """The share of the time in which its event loop runs or waits for a CPU; 0 if that is unknown."""
+    mean_shed_share: float = 0.0
+    """The share of its new clients that it has lately sent to other processes."""
+    mean_reader_count: float = 0.0
 
 
 class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):
@@ -60,6 +68,7 @@ class Peer(Protocol):
 
 class MembershipView(Protocol):
     congestion: CongestionMonitor
+    balancer: "LoadBalancer"
 
     def list_peers(self) -> Sequence[Peer]:
         """Return every other known process, those of this router and the dead ones included.

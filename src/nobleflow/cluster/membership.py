@@ -12,6 +12,7 @@ from nobleflow.cluster.announcements import AnnouncementQueue
 from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.heartbeat_table import HeartbeatTable
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.load_balancing import LoadBalancer
 from nobleflow.cluster.member_view import Member, MemberView
 from nobleflow.cluster.messages import (
     Gossip,
@@ -93,6 +94,7 @@ class Membership(MemberView):
         self._forgotten_addresses = dict(self._saved_addresses)
         """By router id. They may be on the other side of a long partition."""
         self.congestion = CongestionMonitor()
+        self.balancer = LoadBalancer(info, self, random)
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
 
@@ -194,7 +196,7 @@ class Membership(MemberView):
 
     def _build_heartbeats(self, process_ids: list[ProcessId] | None = None) -> Heartbeats:
         now = self._clock.monotonic()
-        self._table.renew_own_heartbeat(self._own_load, now)
+        self._table.renew_own_heartbeat(self.balancer.complete_load(self._own_load), now)
         return self._table.build_heartbeats(now, process_ids)
 
     def _check_members(self, now: float) -> None:

@@ -7,6 +7,7 @@ import socket
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import Protocol
 
@@ -27,6 +28,7 @@ from nobleflow.connections.foreign_calls import (
 )
 from nobleflow.connections.loops import ConnectionRow, SocketEvent
 from nobleflow.connections.read_queue import ReadQueue
+from nobleflow.connections.siblings import SiblingExchange
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.message_queue import MessageQueue
@@ -109,7 +111,11 @@ class ConnectionTable:
         return len(self._read_queue)
 
     def listen(
-        self, listener: socket.socket, create_protocol: Callable[[Connection], ConnectionProtocol], max_connections: int
+        self,
+        listener: socket.socket,
+        create_protocol: Callable[[Connection], ConnectionProtocol],
+        max_connections: int,
+        siblings: SiblingExchange | None = None,
     ) -> None:
         """Take ownership of `listener`, a bound TCP socket."""
         self._listener, self._create_protocol, self._max_connections = listener, create_protocol, max_connections
@@ -118,6 +124,9 @@ class ConnectionTable:
         listener.listen(_LISTEN_BACKLOG)
         epoll_fd = self.urgent_epoll_fd if self.is_for_workers else self.batch_epoll_fd
         update_epoll(epoll_fd, EPOLL_CTL_ADD, listener.fileno(), select.EPOLLIN, _LISTENER_HANDLE)
+        self._accept_connection = partial(siblings.accept_connection, listener) if siblings else listener.accept
+        if siblings:
+            update_epoll(epoll_fd, EPOLL_CTL_ADD, siblings.receiver.fileno(), select.EPOLLIN, _LISTENER_HANDLE)
         self._check_timeouts()
 
     def stop_accepting(self) -> None:
@@ -188,7 +197,7 @@ class ConnectionTable:
         if accepted_count := self._accept_connections() if accepts and _LISTENER_HANDLE in others else 0:
             # The first bytes have usually arrived with a connection.
             handles, others = self._find_ready_connections(epoll_fd)
-        has_backlog = accepted_count == MAX_ACCEPTS_PER_POLL or len(handles) + len(others) == _MAX_READY_COUNT
+        has_backlog = accepted_count >= MAX_ACCEPTS_PER_POLL or len(handles) + len(others) == _MAX_READY_COUNT
         if has_backlog and epoll_fd == self.batch_epoll_fd:
             self.set_deferred(False)
         for start in range(0, len(handles), loops.MAX_READ_COUNT):
@@ -342,7 +351,7 @@ class ConnectionTable:
         # A full table of mostly new connections reads those first, or it would evict them before they authenticate.
         while len(self) < self._max_connections or len(self._queued_new_connections) + accepted_count < len(self) / 2:
             try:
-                accepted_socket, address = self._listener.accept()
+                accepted_socket, address = self._accept_connection()
             except ConnectionAbortedError:
                 continue
             except OSError:

@@ -19,6 +19,8 @@ ErrorCode = Literal[
 
 LEDGER_OVERLOAD_MESSAGE = "the ledger is overloaded"
 """Of a request that was shed before any reservation. Clients compare it, because a repeat's code is `unavailable`."""
+REDIRECT_CODE = "redirected"
+"""With status 503 and `router_urls`. The router has done nothing with the request."""
 
 
 class RequestError(Exception):

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 from msgspec.structs import force_setattr
 
+from nobleflow.cluster.load_balancing import DEFAULT_MIN_BUSY_RATIO
 from nobleflow.network.addresses import format_address, is_valid_host, normalize_origin, parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import require_tls_outside_loopback
@@ -55,6 +56,8 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The HTTP port of clients and operators."""
     worker_port: Port = 8401
     """The WebSocket port of workers."""
+    weight_port: Annotated[int, Meta(ge=0, le=65535)] = 0
+    """The port on which a load balancer reads this router's weight, as HAProxy's agent-check does. 0 opens none."""
     peer_port: Port = 8500
     """The first peer port. Process i listens on peer_port + i."""
     public_url: str = ""
@@ -85,6 +88,8 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The most client connections of one process."""
     max_worker_connections: PositiveCount = 10000
     """The most worker connections of one process."""
+    min_shedding_busy_ratio: Annotated[float, Meta(gt=0, le=1)] = DEFAULT_MIN_BUSY_RATIO
+    """A process or router that is busier than this, and than the others, sends them clients and workers. 1 is never."""
     member_retention_seconds: Duration = 3600.0
     """The silence after which a router is forgotten, provided that three others are alive."""
     drain_delay_seconds: Annotated[float, Meta(ge=0)] = 0.0
@@ -144,6 +149,8 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
                 f"port={self.port}, worker_port={self.worker_port} and the peer ports {self.peer_port} to {ports[-1]} "
                 f"(processes={self.processes}) must be distinct and at most 65535"
             )
+        if self.weight_port in ports:
+            raise ConfigError(f"weight_port={self.weight_port} must differ from port, worker_port and the peer ports")
         if self.public_url and not self.public_url.startswith(("http://", "https://")):
             raise ConfigError(f"public_url={self.public_url!r} must start with http:// or https://")
         if self.public_worker_url and not self.public_worker_url.startswith(("ws://", "wss://")):

@@ -38,7 +38,7 @@ class SimulatedConnectionTable:
         self.transports = [None]
         """By handle."""
 
-    def listen(self, listener, create_protocol, max_connections):
+    def listen(self, listener, create_protocol, max_connections, siblings):
         self.create_protocol = create_protocol
 
     def add_messages(self, handles, sizes, data):

@@ -95,11 +95,17 @@ class GossipCluster(EventQueue):
             self.start_process(f"r{router_index}", process_index)
 
     def start_process(
-        self, router_id: str, process_index: int = 0, *, host: str = "", clock_skew_seconds: float = 0.0
+        self,
+        router_id: str,
+        process_index: int = 0,
+        *,
+        host: str = "",
+        client_url: str = "",
+        clock_skew_seconds: float = 0.0,
     ) -> SimulatedProcess:
         address = f"{host or router_id}:{process_index}"
         process_id = build_process_id(router_id, process_index)
-        info = ProcessInfo(process_id, router_id, self.random.getrandbits(63), "", address, "", "")
+        info = ProcessInfo(process_id, router_id, self.random.getrandbits(63), "", address, client_url, "")
         process = self.processes[address] = SimulatedProcess(self, info, clock_skew_seconds)
         self.schedule(self.random.uniform(0, 0.5), process.run_tick)
         return process

@@ -76,14 +76,14 @@ class EchoServer:
 
 
 @contextlib.asynccontextmanager
-async def serve_echo(tls_directory=None, max_connections=1000, budget=None):
+async def serve_echo(tls_directory=None, max_connections=1000, budget=None, siblings=None):
     listener = create_listener("127.0.0.1", 0, 0)
     server = EchoServer(ConnectionTable(budget or BatchBudget()), listener.getsockname()[1])
     if tls_directory:
         server.ca_file, cert_file, key_file = create_certificates(tls_directory)
         server.table.tls_context = TlsContext(cert_file, key_file)
         server.client_context = create_client_context(server.ca_file)
-    server.table.listen(listener, lambda connection: EchoProtocol(server, connection), max_connections)
+    server.table.listen(listener, lambda connection: EchoProtocol(server, connection), max_connections, siblings)
     with server.resources, contextlib.closing(server.table):
         yield server
 

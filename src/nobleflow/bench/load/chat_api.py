@@ -102,7 +102,8 @@ class ChatDecoder:
             return End("done", self._finish_reason, self._token_count)
         chunk = msgspec.json.decode(data, type=_Chunk)
         if chunk.error is not None:
-            return self._decode_error(chunk.error.code) if name == b"message" else Failure(chunk.error.code)
+            failure = Failure(chunk.error.code, tuple(chunk.error.router_urls))
+            return self._decode_error(chunk.error.code) if name == b"message" else failure
         if chunk.usage is not None:
             self._token_count = chunk.usage.completion_tokens
             return None

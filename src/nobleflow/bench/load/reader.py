@@ -16,6 +16,7 @@ from nobleflow.bench.load.reactor import TICK_SECONDS
 from nobleflow.bench.load.response import NO_OFFSET, Request, Response, ResponseListener
 from nobleflow.bench.settings import RouterEntry
 from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, Failover, RouterPool
+from nobleflow.protocol.errors import REDIRECT_CODE
 
 if TYPE_CHECKING:
     from nobleflow.bench.load.client import Client
@@ -126,6 +127,8 @@ class Reader(ResponseListener):
         if record.outcome == "disconnected" and client.record.behaviour == "resume":
             self._last_token_times = []
             self._schedule_request(client.plan.delay_seconds)
+        elif record.error_code == REDIRECT_CODE:
+            self._schedule_request(0, self._find_router(response.suggested_urls[0]))
         elif has_failed and is_retryable(record.status):
             self._context.counts["retries"] += 1
             self._retry_request(response.suggested_urls, 0 if self._receipt else record.status)
@@ -206,6 +209,8 @@ class Reader(ResponseListener):
         elif self._context.settings.api == "native":
             header = b"\r\nNobleflow-Attempt: %d\r\n" % max(len(client.record.responses), not self._is_first)
             request = request._replace(data=request.data.replace(b"\r\n", header, 1))
+        if self._is_first and not client.record.responses:
+            request = request._replace(data=request.data.replace(b"\r\n", b"\r\nNobleflow-Redirect: true\r\n", 1))
         response = Response(
             self._context,
             self,

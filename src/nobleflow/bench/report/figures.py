@@ -82,6 +82,7 @@ class Report(Struct, kw_only=True):
     second_worker_prompt_ratio: float
     relayed_stream_ratio: float | None
     reused_connection_ratio: float | None
+    redirected_stream_ratio: float | None
     prefill_worker_time_ratio: float | None
     copy_worker_time_ratio: float | None
     cached_prompt_token_ratio: float | None
@@ -169,6 +170,7 @@ def build_report(
         discarded_worker_time_ratio=_divide(max(0, samples.worker_seconds - useful_seconds), useful_seconds) or 0.0,
         second_worker_prompt_ratio=samples.counts["second_worker_streams"] / max(1, samples.counts["measured_streams"]),
         relayed_stream_ratio=_divide(samples.counts["relayed_streams"], samples.counts["measured_streams"]),
+        redirected_stream_ratio=_divide(samples.counts["redirected_streams"], samples.counts["measured_streams"]),
         reused_connection_ratio=_divide(samples.counts["reused_connections"], samples.counts["measured_streams"]),
         prefill_worker_time_ratio=_divide(samples.prefill_seconds, samples.worker_seconds),
         copy_worker_time_ratio=_divide(samples.copy_seconds, samples.worker_seconds),

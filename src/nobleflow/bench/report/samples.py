@@ -19,6 +19,7 @@ from nobleflow.bench.history import (
 )
 from nobleflow.bench.report.attribution import FaultIndex, StreamHistory, get_job_end_time, select_stall_faults
 from nobleflow.bench.workload import UNAFFECTED
+from nobleflow.protocol.errors import REDIRECT_CODE
 
 NO_FAULT = "none"
 RECOVERY_SECONDS = 5.0
@@ -122,6 +123,7 @@ def _add_stream(
         samples.counts["completed_streams"] += 1
         samples.stream_seconds += end.received_at + request.rtt_seconds / 2 - request.scheduled_at
     samples.counts["reused_connections"] += any(response.is_connection_reused for response in request.responses)
+    samples.counts["redirected_streams"] += request.responses[0].error_code == REDIRECT_CODE
     _add_first_token(samples, request)
     _add_placement(samples, request, jobs, faults)
     _add_latencies(samples, request, jobs)

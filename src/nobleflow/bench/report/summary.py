@@ -41,6 +41,7 @@ def format_summary(report: Report) -> str:
         "discarded worker time": f"{report.discarded_worker_time_ratio:.2%}",
         "prompts on two workers": f"{report.second_worker_prompt_ratio:.2%}",
         "relayed streams": _format_number(report.relayed_stream_ratio, ".1%"),
+        "redirected streams": _format_number(report.redirected_stream_ratio, ".1%"),
         "reused connections": _format_number(report.reused_connection_ratio, ".1%"),
         "worker time in prefill": f"{_format_number(report.prefill_worker_time_ratio, '.1%')} "
         f"(copies {_format_number(report.copy_worker_time_ratio, '.1%')})",

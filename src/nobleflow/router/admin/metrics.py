@@ -57,6 +57,11 @@ METRIC_DEFINITIONS = (
     ),
     Definition("process_cpu_seconds_total", "CPU time of all threads.", lambda status: status.runtime.cpu_seconds),
     Definition("process_busy_ratio", "Busy share of the event loop.", lambda status: status.runtime.cpu_utilization),
+    Definition(
+        "process_shed_ratio",
+        "Share of new clients that went to less busy processes.",
+        lambda status: status.load.mean_shed_share,
+    ),
     Definition("process_resident_bytes", "Resident memory.", lambda status: status.runtime.resident_bytes),
     Definition(
         "process_loop_stall_seconds_total",

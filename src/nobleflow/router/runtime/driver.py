@@ -59,12 +59,15 @@ class Driver:
         ledger: LedgerPort,
         cluster_version: ClusterVersion,
         answer_request: Callable[[Request], Answer],
+        read_runnable_seconds: Callable[[], float],
     ) -> None:
         self.cpu_utilization = 0.0
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
         self._utilization_sample = (time.monotonic(), time.thread_time(), 0.0)
+        self._read_runnable_seconds = read_runnable_seconds
+        self._runnable_seconds = read_runnable_seconds()
         random = Random()
         self.membership = Membership(
             info=info,
@@ -76,6 +79,7 @@ class Driver:
             random=random,
             host=self,
         )
+        self.membership.balancer.min_busy_ratio = config.min_shedding_busy_ratio
         self.network = PeerNetwork(
             process_id=info.process_id,
             membership=self.membership,
@@ -130,6 +134,10 @@ class Driver:
             self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
             excess_utilization = (excess_seconds - sample_excess_seconds) / (now - sample_time)
             self.core.report_cpu_utilization(self.cpu_utilization - excess_utilization)
+            previous_seconds, self._runnable_seconds = self._runnable_seconds, self._read_runnable_seconds()
+            busy_ratio = min((self._runnable_seconds - previous_seconds) / (now - sample_time), 1.0)
+            reader_count = self.core.stream_service.count_readers()
+            self.membership.balancer.record_busy_ratio(busy_ratio - excess_utilization, reader_count)
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)

@@ -15,6 +15,7 @@ import traceback
 from collections import Counter
 from collections.abc import Iterator
 from itertools import islice
+from statistics import fmean
 from types import FrameType
 from typing import NamedTuple
 
@@ -48,7 +49,8 @@ class LoopMonitor:
         self._statistics_fd = _open_scheduler_statistics()
         self._clocks = self._read_clocks()
         self._steal_seconds = _read_steal_seconds()
-        self._steal_read_at = self._clocks.wall_seconds
+        self._steal_read_at = self._estimated_at = self._clocks.wall_seconds
+        self._steal_ratio = self._stolen_seconds = 0.0
 
     @contextlib.contextmanager
     def watch_loop(self) -> Iterator[None]:
@@ -65,6 +67,11 @@ class LoopMonitor:
             self._timer.cancel()
             signal.setitimer(signal.ITIMER_REAL, 0)
             gc.callbacks.remove(self._time_collection)
+
+    def read_runnable_seconds(self) -> float:
+        """Return the cumulative time in which the loop has run, or has waited for the scheduler or the hypervisor."""
+        clocks = self._read_clocks()
+        return clocks.cpu_seconds + clocks.run_queue_seconds + self._estimate_stolen_seconds(clocks.wall_seconds)
 
     def _run_heartbeat(self) -> None:
         signal.setitimer(signal.ITIMER_REAL, MIN_STALL_SECONDS, HEARTBEAT_INTERVAL_SECONDS)
@@ -119,8 +126,16 @@ class LoopMonitor:
     def _measure_steal(self) -> float:
         """Return the longest time since the last call for which the hypervisor did not run one of our CPUs."""
         previous, self._steal_seconds = self._steal_seconds, _read_steal_seconds()
-        self._steal_read_at = time.monotonic()
-        return max((value - previous.get(cpu, value) for cpu, value in self._steal_seconds.items()), default=0.0)
+        previous_time, self._steal_read_at = self._steal_read_at, time.monotonic()
+        seconds = [value - previous.get(cpu, value) for cpu, value in self._steal_seconds.items()] or [0.0]
+        self._steal_ratio = min(fmean(seconds) / (self._steal_read_at - previous_time), 1.0)
+        return max(seconds)
+
+    def _estimate_stolen_seconds(self, now: float) -> float:
+        """The counter is read only once a second, so its last rate stands for the time since."""
+        self._stolen_seconds += self._steal_ratio * (now - self._estimated_at)
+        self._estimated_at = now
+        return self._stolen_seconds
 
 
 def _open_scheduler_statistics() -> int | None:

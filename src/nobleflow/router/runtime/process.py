@@ -13,9 +13,11 @@ from pathlib import Path
 from nobleflow.api.authentication import close_revoked_requests
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
+from nobleflow.api.redirects import serve_weight
 from nobleflow.api.server import ApiServer
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.connections.siblings import Inbox, SiblingExchange
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.journal.startup import ForeignDataError
 from nobleflow.journal.storage.disk_id import create_boot_id
@@ -100,11 +102,12 @@ async def serve_process(
     log_handler: BoundedQueueHandler,
     heartbeat: Heartbeat,
     accepted_files: AcceptedFiles,
+    inboxes: tuple[list[Inbox], list[Inbox]],
 ) -> int:
-    """Serve until SIGTERM, drain, and return the exit code."""
+    """Serve until SIGTERM, drain, and return the exit code. `inboxes` are those of clients and of workers."""
     install_exception_handlers(asyncio.get_running_loop())
     try:
-        process = RouterProcess(config_channel, process_index, log_handler, accepted_files)
+        process = RouterProcess(config_channel, process_index, log_handler, accepted_files, inboxes)
     except (FormatVersionError, ForeignDataError, OSError) as error:
         raise ConfigError(f"cannot read data_dir={config_channel.state.config.data_dir}: {error}") from error
     heartbeat.start_beating()
@@ -119,7 +122,9 @@ class RouterProcess:
         process_index: int,
         log_handler: BoundedQueueHandler,
         accepted_files: AcceptedFiles,
+        inboxes: tuple[list[Inbox], list[Inbox]],
     ) -> None:
+        self._inboxes = inboxes
         self._config_channel = config_channel
         self._config = config = config_channel.state.config
         self._shared_settings = describe_shared_settings(config, config_channel.state.vocabularies)
@@ -168,6 +173,7 @@ class RouterProcess:
             ledger=self._ledger,
             cluster_version=self._cluster_version,
             answer_request=self._answer_request,
+            read_runnable_seconds=self.loop_monitor.read_runnable_seconds,
         )
         self._core = self._driver.core
         self._data_directory.record_owner()
@@ -182,6 +188,8 @@ class RouterProcess:
             max_request_bytes=config.max_request_bytes,
             request_timeout_seconds=config.request_timeout_seconds,
             idle_timeout_seconds=config.idle_timeout_seconds,
+            redirects=self._driver.membership.balancer.redirects,
+            closed_connections=self._driver.membership.balancer.closed_connections,
         )
         self._revocation_sync: RevocationSync = RevocationSync(
             self._api_context.revocations,
@@ -244,6 +252,8 @@ class RouterProcess:
         ]
         if not self._info.is_retiring:
             functions.append(partial(store_progress, self._ledger, self._progress_file))
+        if config.weight_port and not self._info.is_retiring:
+            functions.append(partial(serve_weight, config.host, config.weight_port, self._driver.membership.balancer))
         if self._process_index == 0:
             functions.append(partial(restore_lost_processes, config, self._driver.membership))
             functions.append(partial(monitor_ledger_certificates, config, self._security))
@@ -272,8 +282,15 @@ class RouterProcess:
             for port in (config.port, config.worker_port)
         )
         max_clients, max_workers = fit_connection_limits(config.max_connections, config.max_worker_connections)
-        self._worker_endpoint.start(workers, worker_listener, max_workers)
-        self._api_server.start(clients, client_listener, max_clients)
+        balancer = self._driver.membership.balancer
+        client_siblings, worker_siblings = (
+            SiblingExchange(inboxes, self._process_index, split.select_target)
+            for inboxes, split in zip(
+                self._inboxes, (balancer.client_connections, balancer.worker_connections), strict=True
+            )
+        )
+        self._worker_endpoint.start(workers, worker_listener, max_workers, worker_siblings)
+        self._api_server.start(clients, client_listener, max_clients, client_siblings)
         logger.info("router process started", extra={"pid": os.getpid(), "boot_id": self._info.boot_id})
 
         await self._drain_requested.wait()
@@ -470,7 +487,7 @@ class RouterProcess:
             shared_settings=self._shared_settings,
             config_error=self._config_channel.state.error,
             restart_settings=self._config_channel.state.restart_settings,
-            load=self._core.get_load(),
+            load=self._driver.membership.balancer.complete_load(self._core.get_load()),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),
             segments=build_segment_health(

@@ -30,6 +30,7 @@ class RetiringMembership:
         self.announce_to_peers = membership.announce_to_peers
         self.subscribe_to_topic = membership.subscribe_to_topic
         self.congestion = membership.congestion
+        self.balancer = membership.balancer
         self.get_peer = membership.get_peer
         self._membership = membership
 

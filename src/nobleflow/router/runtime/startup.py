@@ -5,6 +5,7 @@ import os
 from functools import partial
 from pathlib import Path
 
+from nobleflow.connections.siblings import Inbox, create_inboxes
 from nobleflow.dataplane.kernels.cache import write_errors
 from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.certificates import accept_initial_files
@@ -43,14 +44,15 @@ def run_router(watcher: ConfigWatcher) -> int:
     accept_initial_files(list_certificate_files(config), accepted_files)
     directory = DataDirectory(config.data_dir, config.router_id)
     with directory.lock():
-        for port in (config.port, config.worker_port):
+        for port in filter(None, (config.port, config.worker_port, config.weight_port)):
             # With SO_REUSEPORT alone, a second router on the same port would silently take half the connections.
             create_listener(config.host, port, reserved_descriptors=0).close()
         logger.info("router starting", extra={"url": config.get_client_url(), "processes": config.processes})
         stop_timeout_seconds = config.drain_timeout_seconds + config.drain_answer_timeout_seconds + EXIT_TIMEOUT_SECONDS
         list_indexes = partial(directory.list_process_indexes, config.processes)
         channel = ConfigChannel(watcher.state)
-        run_process = partial(_run_process, channel, accepted_files)
+        inboxes = create_inboxes(config.processes), create_inboxes(config.processes)
+        run_process = partial(_run_process, channel, accepted_files, inboxes)
         return Supervisor(list_indexes, run_process, stop_timeout_seconds).run(partial(_check_config, watcher, channel))
 
 
@@ -60,9 +62,13 @@ def _check_config(watcher: ConfigWatcher, channel: ConfigChannel) -> None:
 
 
 def _run_process(
-    channel: ConfigChannel, accepted_files: AcceptedFiles, process_index: int, heartbeat: Heartbeat
+    channel: ConfigChannel,
+    accepted_files: AcceptedFiles,
+    inboxes: tuple[list[Inbox], list[Inbox]],
+    process_index: int,
+    heartbeat: Heartbeat,
 ) -> int:
     config = channel.state.config
     pin_process(process_index, config.processes)
     log_handler = configure_logging(config.log_level, router_id=config.router_id, process_index=process_index)
-    return run_event_loop(serve_process(channel, process_index, log_handler, heartbeat, accepted_files))
+    return run_event_loop(serve_process(channel, process_index, log_handler, heartbeat, accepted_files, inboxes))
