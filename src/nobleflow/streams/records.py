@@ -109,6 +109,12 @@ class End(StreamRecord, tag=6):
     format_4_end_interval: tuple[bytes, float, float] | None = None
     is_undelivered: bool = False
     """The caller never got the receipt, so the settlement refunds the charge. Since journal format 5."""
+    revoked_epochs: tuple[int, ...] = ()
+    """All such epochs. They earn nothing even if their worker holds the last one with a valid credential."""
+
+
+REVOKED_EPOCHS_CLUSTER_VERSION = 2
+"""A leader of an earlier release would ignore `End.revoked_epochs`, and repeat the settlement with another amount."""
 
 
 class Settled(StreamRecord, tag=7):

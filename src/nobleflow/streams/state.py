@@ -32,6 +32,8 @@ from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
 Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | End
 
+_REVOKED_CREDENTIAL_ID = "(revoked)"
+
 
 class StreamListener(Protocol):
     """Present only on the leader."""
@@ -195,6 +197,10 @@ class StreamState:
             log.epoch = ENDED_EPOCH
             self.is_undelivered = record.is_undelivered
             self.is_payee_revoked = record.revoked_epoch == self.epoch > 0
+            for epoch in record.revoked_epochs:
+                if epoch < self.epoch:  # Only the epochs of the last one's credential are paid.
+                    revoked = msgspec.structs.replace(self.assignments[epoch - 1], credential_id=_REVOKED_CREDENTIAL_ID)
+                    self.assignments[epoch - 1] = revoked
             self.end = StreamEnd(
                 record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn, record.is_requested
             )

@@ -14,7 +14,7 @@ from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
-from nobleflow.protocol.streams import ClosePolicy, DoneReason, InterruptionReason
+from nobleflow.protocol.streams import Assignment, ClosePolicy, DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
@@ -28,7 +28,17 @@ from nobleflow.streams.leader.view import StreamView
 from nobleflow.streams.leader.writer import InvalidOutputError, StreamWriter
 from nobleflow.streams.messages import Query, QueryResult, Refusal, Subscribe, Unsubscribe
 from nobleflow.streams.metrics import increment_count
-from nobleflow.streams.records import Accept, Acknowledge, Assign, End, Record, Resume, Settled, Unread
+from nobleflow.streams.records import (
+    REVOKED_EPOCHS_CLUSTER_VERSION,
+    Accept,
+    Acknowledge,
+    Assign,
+    End,
+    Record,
+    Resume,
+    Settled,
+    Unread,
+)
 from nobleflow.streams.state import StreamState
 
 logger = logging.getLogger(__name__)
@@ -90,8 +100,8 @@ class StreamLeader:
         self._paid_amount: int | None = None
         self._reported_epoch = 0
         """The newest epoch whose job has reported to this leader. 0 once the slot is lent, which may end the job."""
-        self._reported_secrets: tuple[tuple[str, str], ...] = ()
-        """The worker id and the secret id of each credential with which a job was restored."""
+        self._reported_secrets: tuple[tuple[str, int, str], ...] = ()
+        """The worker id, the job's epoch (for a standby, the next one) and the secret id of each restored job."""
         self._is_settlement_refused = False
         context.streams[self.receipt] = self
         if state.end is None:
@@ -283,22 +293,27 @@ class StreamLeader:
         is_withdrawn: bool = False,
         is_requested: bool = False,
     ) -> None:
-        revoked_epoch = self.state.epoch if self.state.assignments and self._is_payee_revoked() else 0
+        revoked_epochs = tuple([entry.epoch for entry in self.state.assignments if self._is_payee_revoked(entry)])
+        lists_epochs = self._context.cluster_version.value >= REVOKED_EPOCHS_CLUSTER_VERSION
         end = End(
             self._stream_index,
             reason,
             prompt_token_count,
             is_withdrawn,
             is_requested=is_requested,
-            revoked_epoch=revoked_epoch,
+            revoked_epoch=self.state.epoch if self.state.epoch in revoked_epochs else 0,
             is_undelivered=self._caller.is_undelivered,
+            revoked_epochs=revoked_epochs if lists_epochs else (),
         )
         self._segment.append_record(end)
 
-    def _is_payee_revoked(self) -> bool:
+    def _is_payee_revoked(self, payee: Assignment) -> bool:
         """One valid secret suffices, so the order of the reports from a worker's connections does not matter."""
-        payee = self.state.assignments[-1]
-        secret_ids = [secret_id for worker_id, secret_id in self._reported_secrets if worker_id == payee.worker_id]
+        secret_ids = [
+            secret_id
+            for worker_id, epoch, secret_id in self._reported_secrets
+            if worker_id == payee.worker_id and epoch <= payee.epoch
+        ]
         return all(
             self._context.is_payee_revoked(replace(payee, secret_id=secret_id), self._reported_epoch == payee.epoch)
             for secret_id in (payee.secret_id, *secret_ids)
@@ -548,8 +563,10 @@ class StreamLeader:
             and self._caller.slot_state is not SlotState.PREEMPTIBLE
         ):
             self._reported_epoch = report.epoch
-        if report.secret_id and (entry := (report.worker_id, report.secret_id)) not in self._reported_secrets:
-            self._reported_secrets += (entry,)
+        if report.secret_id:
+            entry = report.worker_id, report.epoch or self.state.epoch + 1, report.secret_id
+            if entry not in self._reported_secrets:
+                self._reported_secrets += (entry,)
         self._handoff.receive_report(registry_id, report, now)
         self.advance_handoff(now)
 
