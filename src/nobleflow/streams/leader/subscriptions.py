@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from math import inf, nextafter
+from typing import TYPE_CHECKING
 
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.dataplane.token_store import TokenStore
@@ -24,6 +25,9 @@ from nobleflow.streams.messages import (
 )
 from nobleflow.streams.state import StreamState
 from nobleflow.streams.token_log import TokenView
+
+if TYPE_CHECKING:
+    from nobleflow.streams.readers.reader import Reader
 
 _BACKLOG_TOKENS = 512
 
@@ -68,6 +72,9 @@ class _Subscription:
 
     def replace_challenge(self, challenge: float) -> None:
         self.challenge, self.is_verified = challenge, False
+
+    def verify_response(self, reader: "Reader") -> None:
+        self.is_verified = reader.verify_response(self.challenge)
 
     def get_open_challenge(self) -> float | None:
         return None if self.is_verified else self.challenge
@@ -219,7 +226,7 @@ class Subscriptions:
         assert reader_id is not None
         subscription, reader = self._subscriptions[reader_id], self._context.local_readers.get(reader_id)
         if reader and reader.is_started:
-            subscription.is_verified = reader.verify_response(subscription.challenge)
+            subscription.verify_response(reader)
         elif self._state.info:  # The update with the receipt is still queued.
             self._send_update(reader_id, subscription)
         return subscription.is_verified
