@@ -91,7 +91,9 @@ class SpareKeeper:
         return spare
 
     def _schedule_review(self) -> None:
-        delay_seconds = SPARE_INTERVAL_SECONDS * self._random.uniform(0.4, 1)
+        """Each renewal wakes the other router, so an open spare uses nearly the whole interval."""
+        min_share = 0.95 if self._spare and self._spare.is_open else 0.4
+        delay_seconds = SPARE_INTERVAL_SECONDS * self._random.uniform(min_share, 1)
         self._timer = self._timers.call_later(delay_seconds, self._check_spare)
 
     def _check_spare(self) -> None:
