@@ -77,6 +77,7 @@ class Connection:
         "_is_reading_paused",
         "_is_urgent",
         "_is_writing_paused",
+        "_omits_alert",
         "_owner",
         "_source_name",
         "_unsent_bytes",
@@ -119,7 +120,7 @@ class Connection:
         self._error: OSError | None = None
         self._batch_mask = self._urgent_mask = 0
         self._is_urgent = owner.is_for_workers
-        self._is_closing = self._is_aborted = self._is_input_ended = False
+        self._is_closing = self._is_aborted = self._is_input_ended = self._omits_alert = False
         self._is_reading_paused = self._is_writing_paused = self._is_queued = False
 
     # The protocol's calls.
@@ -132,7 +133,8 @@ class Connection:
     def write_eof(self) -> None:
         """End the output after what was written, and discard further input."""
         if not self.row.is_output_ended:
-            self.write(b"")
+            if not self._omits_alert:
+                self.write(b"")
             self.row.is_output_ended, self.row.worker_handle = True, 0
             self._owner.request_close(self)
 
@@ -249,7 +251,10 @@ class Connection:
             self.abort(OSError(error_number, strerror(error_number)))
         elif self.protocol is not None and not self._is_closing:
             self._is_input_ended, self.row.worker_handle = True, 0
+            # A protocol that closes at once has nothing left to send. The peer would answer close_notify with a reset.
+            self._omits_alert = error_number != ESHUTDOWN
             self.protocol.eof_received(is_tls_alert=error_number == ESHUTDOWN)
+            self._omits_alert = False
             if not self._is_closing:
                 self.update_registration()
 

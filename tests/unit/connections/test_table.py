@@ -173,6 +173,19 @@ async def test_records_of_several_sessions_may_arrive_byte_by_byte(tls_server):
     await wait_until(lambda: [protocol.events for protocol in tls_server.protocols] == 4 * [["close_notify", "closed"]])
 
 
+@pytest.mark.parametrize("closes_at_once", [True, False])
+async def test_fin_without_an_alert_gets_one_only_if_the_protocol_closes_later(tls_server, closes_at_once):
+    client = MemoryTlsClient(tls_server.connect_socket(), tls_server.client_context)
+    await client.run_operation(client.session.do_handshake)
+    [protocol] = tls_server.protocols
+    if not closes_at_once:
+        protocol.eof_received = lambda is_tls_alert: asyncio.get_running_loop().call_soon(protocol.connection.close)
+
+    client.socket.shutdown(socket.SHUT_WR)
+
+    assert bool(await asyncio.get_running_loop().sock_recv(client.socket, 100)) != closes_at_once
+
+
 @pytest.mark.parametrize("ending", ["corrupt_record", "close_notify"])
 async def test_bytes_after_the_end_of_a_session_reach_no_other(tls_server, ending):
     client = MemoryTlsClient(tls_server.connect_socket(), tls_server.client_context)
