@@ -15,15 +15,16 @@ class Cycle:
 
 
 async def wait_for_young_collection() -> None:
-    reference = weakref.ref(Cycle())
-    await wait_until(lambda: reference() is None)
+    """Create cycles until a collection finds one."""
+    references = []
+    await wait_until(lambda: references.append(weakref.ref(Cycle())) or not all(item() for item in references))
 
 
 async def test_young_cycle_is_freed_soon_and_an_old_one_once_per_doubling_of_memory(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     resident_bytes = 0
-    monkeypatch.setattr(garbage_collection, "YOUNG_COLLECTIONS_PER_MEMORY_CHECK", 1)
+    monkeypatch.setattr(garbage_collection, "INTERVALS_PER_MEMORY_CHECK", 1)
     monkeypatch.setattr(garbage_collection, "read_resident_bytes", lambda: resident_bytes)
     task = asyncio.create_task(run_collections())
     try:
@@ -38,4 +39,21 @@ async def test_young_cycle_is_freed_soon_and_an_old_one_once_per_doubling_of_mem
             assert (old_reference() is None) == is_freed
     finally:
         task.cancel()
+        gc.enable()
+
+
+def test_young_objects_are_only_sampled_while_no_collection_finds_garbage(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(garbage_collection, "INTERVALS_AFTER_GARBAGE", 12)
+    monkeypatch.setattr(garbage_collection, "YOUNG_INTERVAL_SECONDS", 0)
+    coroutine, references = run_collections(), {}
+    gc.collect()
+    try:
+        coroutine.send(None)
+        for interval_number in range(1, 41):
+            if interval_number in (5, 10, 13, 24, 37, 40):
+                references[interval_number] = weakref.ref(Cycle())
+            coroutine.send(None)
+        assert [number for number, reference in references.items() if reference() is None] == [10, 13, 24, 40]
+    finally:
+        coroutine.close()
         gc.enable()
