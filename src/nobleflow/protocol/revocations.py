@@ -142,15 +142,16 @@ class RevocationList:
     def is_payee_revoked(self, assignment: Assignment, is_secret_confirmed: bool) -> bool:
         """Unless a job's report has confirmed the secret, a renewal replaces it. A leaked one always counts."""
         worker_id, secret_id = assignment.worker_id, assignment.secret_id
-        is_leaked = ("leaked", secret_id, "") in self._entry_set
+        if ("worker", worker_id, "") in self._entry_set:
+            return True
+        if self.is_credential_replaced(worker_id, assignment.credential_id):
+            return True
+        if not self.is_secret_retired(secret_id):
+            return False
         valid_ids = (*map(compute_secret_id, self._secrets.signing_secrets), *self.newer_secret_ids)
         has_renewed = any(("renewed", worker_id, id_) in self._entry_set for id_ in valid_ids)
         is_in_use = (is_secret_confirmed or not has_renewed) and secret_id not in self.newer_secret_ids
-        return (
-            ("worker", worker_id, "") in self._entry_set
-            or self.is_credential_replaced(worker_id, assignment.credential_id)
-            or ((is_leaked or is_in_use) and self.is_secret_retired(secret_id))
-        )
+        return is_in_use or ("leaked", secret_id, "") in self._entry_set
 
     def is_credential_unknown(self, credential: WorkerCredential) -> bool:
         """Whether only other reissues of the worker are known. This one is still on its way, or a restore lost it."""
