@@ -30,6 +30,7 @@ from nobleflow.dataplane.kernels import (
     compile_kernel,
     copy_items,
 )
+from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.tables import Int32, TableRow, define_row, find_row, prefetch_row
 from nobleflow.protocol.worker import REPORT_TAG
 
@@ -79,19 +80,29 @@ def _append_event(events: Integers, count: int, kind: int, handle: int, start: i
 
 @compile_kernel
 def poll_connections(
-    epoll_fd: int, ready: Sequence[EpollEvent], rows: Sequence[ConnectionRow], causes: Sequence[SenderRow], now: float
-) -> tuple[Integers, Integers]:
-    """Return the handles of the readable workers that are within their share, and the others' handles and masks."""
+    epoll_fd: int,
+    ready: Sequence[EpollEvent],
+    rows: Sequence[ConnectionRow],
+    causes: Sequence[SenderRow],
+    workers: Sequence[WorkerRow],
+    now: float,
+) -> tuple[Integers, Integers, int]:
+    """Return the handles of the readable workers that are within their share, and the others' handles and masks.
+
+    The former omit each of `workers` whose read is postponed. The last result counts all ready sockets.
+    """
     ready_count = poll_events(epoll_fd, ready)
-    handles, others, handle_count = np.empty(ready_count, np.int64), np.empty((ready_count, 2), np.int64), 0
+    handles, others = np.empty(ready_count, np.int64), np.empty((ready_count, 2), np.int64)
+    handle_count = other_count = 0
     for index in range(ready_count):
         event = ready[index]
         row = find_row(rows, event.handle)
         if row.worker_handle and event.mask == EPOLLIN and not is_over_share(find_row(causes, row.cause_handle), now):
-            handles[handle_count], handle_count = row.handle, handle_count + 1
+            if now >= find_row(workers, row.worker_handle).next_read_at:
+                handles[handle_count], handle_count = row.handle, handle_count + 1
         else:
-            others[index - handle_count, 0], others[index - handle_count, 1] = event.handle, event.mask
-    return handles[:handle_count], others[: ready_count - handle_count]
+            others[other_count, 0], others[other_count, 1], other_count = event.handle, event.mask, other_count + 1
+    return handles[:handle_count], others[:other_count], ready_count
 
 
 @compile_helper

@@ -6,7 +6,7 @@ import select
 import socket
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 from typing import Protocol
@@ -31,6 +31,7 @@ from nobleflow.connections.read_queue import ReadQueue
 from nobleflow.connections.siblings import SiblingExchange
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.dataplane.kernels import Bytes, Integers
+from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
 from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL
@@ -48,6 +49,7 @@ _NEW_CONNECTION_READ_COUNT = 3
 _MIN_TASK_SECONDS = 100e-6
 _PRIORITY_SECONDS = 0.002
 """A connection that has used less than this is read before its cause's new handshakes."""
+_NO_WORKERS = view_rows(WorkerRow, bytearray(WorkerRow.dtype.itemsize))
 
 logger = logging.getLogger(__name__)
 
@@ -161,8 +163,9 @@ class ConnectionTable:
             self._loop.add_reader(self.batch_epoll_fd, self.poll)
         self.is_deferred = is_deferred
 
-    def poll(self) -> None:
-        self._poll_connections(self.batch_epoll_fd)
+    def poll(self, workers: Sequence[WorkerRow] = _NO_WORKERS) -> None:
+        """Read the ready sockets, except those of `workers` whose read is postponed."""
+        self._poll_connections(self.batch_epoll_fd, workers)
 
     def poll_without_accepting(self) -> None:
         self._poll_connections(self.batch_epoll_fd, accepts=False)
@@ -191,13 +194,15 @@ class ConnectionTable:
         if self._worker_input is not None and self.is_deferred:
             self._worker_input.handle_urgent_input()
 
-    def _poll_connections(self, epoll_fd: int, *, accepts: bool = True) -> None:
+    def _poll_connections(
+        self, epoll_fd: int, workers: Sequence[WorkerRow] = _NO_WORKERS, *, accepts: bool = True
+    ) -> None:
         previous_poll_time, self._polled_at = self._polled_at, time.monotonic()
-        handles, others = self._find_ready_connections(epoll_fd)
+        handles, others, ready_count = self._find_ready_connections(epoll_fd, workers)
         if accepted_count := self._accept_connections() if accepts and _LISTENER_HANDLE in others else 0:
             # The first bytes have usually arrived with a connection.
-            handles, others = self._find_ready_connections(epoll_fd)
-        has_backlog = accepted_count >= MAX_ACCEPTS_PER_POLL or len(handles) + len(others) == _MAX_READY_COUNT
+            handles, others, ready_count = self._find_ready_connections(epoll_fd, workers)
+        has_backlog = accepted_count >= MAX_ACCEPTS_PER_POLL or ready_count == _MAX_READY_COUNT
         if has_backlog and epoll_fd == self.batch_epoll_fd:
             self.set_deferred(False)
         for start in range(0, len(handles), loops.MAX_READ_COUNT):
@@ -219,10 +224,12 @@ class ConnectionTable:
         for connection in waiting_connections:
             connection.set_queued(connection in self._read_queue)
 
-    def _find_ready_connections(self, epoll_fd: int) -> tuple[Integers, dict[int, int]]:
-        rows, causes = self.rows.rows, self.causes.table.rows
-        handles, others = loops.poll_connections(epoll_fd, self._ready_events, rows, causes, time.monotonic())
-        return handles, dict(others.tolist())
+    def _find_ready_connections(
+        self, epoll_fd: int, workers: Sequence[WorkerRow]
+    ) -> tuple[Integers, dict[int, int], int]:
+        tables = self.rows.rows, self.causes.table.rows, workers
+        handles, others, ready_count = loops.poll_connections(epoll_fd, self._ready_events, *tables, time.monotonic())
+        return handles, dict(others.tolist()), ready_count
 
     def _read_sockets(self, handles: Integers, seconds_per_byte: float) -> list[list[int]]:
         """Pass the reports on, and return the events."""

@@ -23,6 +23,8 @@ class WorkerRow(TableRow):
     heard_at: float
     report_deadline: float
     step_deadline: float
+    next_read_at: float
+    """A tick before this time leaves the worker's frames in its socket."""
     step_count: Int32
     ping_sequence: Int32
     """Of the latest ping."""
@@ -119,8 +121,9 @@ def record_echo(
 ) -> None:
     """Update the mean and deviation as TCP does (RFC 6298), with an outage clipped so that it is not jitter.
 
-    The echo waited for an unknown part of `read_interval_seconds`, so a sample is a range, and its error is the mean's
-    distance from that range. Otherwise a long tick would pass for jitter, and delay the detection of a failure.
+    The echo waited for an unknown part of `read_interval_seconds`, or of twice that after a postponed read. So a sample
+    is a range, and its error is the mean's distance from that range. Otherwise a long tick would pass for jitter, and
+    delay the detection of a failure.
     """
     age_seconds = (compute_ping_sequence(now) - sequence) % _PING_SEQUENCE_MODULUS / _PING_SEQUENCES_PER_SECOND
     if age_seconds > _MAX_PING_AGE_SECONDS or now - age_seconds < worker.pings_valid_since:
@@ -129,6 +132,8 @@ def record_echo(
     if sequence == worker.ping_sequence:
         worker.idle_interval_seconds = worker.requested_idle_interval_seconds
     max_seconds = max(age_seconds - delay_seconds, 0.0)
+    if now < worker.next_read_at + read_interval_seconds:
+        read_interval_seconds *= 2
     min_seconds = max(max_seconds - read_interval_seconds, 0.0)
     if worker.has_round_trip_sample:
         seconds = min(max(worker.round_trip_seconds, min_seconds), max_seconds)

@@ -42,13 +42,19 @@ def _measure_decode_step(worker: WorkerRow, token_count: int, now: float) -> flo
     return step_seconds
 
 
+@compile_helper
+def _is_review_due(worker: WorkerRow, read_at: float) -> bool:
+    """The unread tokens of a postponed worker would be missing from the sample of its speed."""
+    return worker.handle != 0 and read_at > worker.next_review_at and read_at >= worker.next_read_at
+
+
 @compile_kernel
 def check_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at: float, now: float) -> Any:
-    """Return the events. Every frame that arrived before `read_at` has been parsed."""
+    """Return the events. Every frame that arrived before `read_at` has been parsed, unless its read was postponed."""
     token_counts = np.full(len(workers), -1, np.int64)
     for job in jobs:
         worker = workers[job.worker_index]
-        if job.handle and read_at > worker.next_review_at:
+        if job.handle and _is_review_due(worker, read_at):
             worker.needs_review = worker.needs_review or now - job.progress_at > IDLE_JOB_SECONDS
             if job.reviewed_offset >= 0 and not job.has_sent_last_token:
                 new_token_count = job.next_offset - job.reviewed_offset
@@ -59,7 +65,7 @@ def check_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at:
         worker = workers[index]
         if worker.handle and (read_at > worker.report_deadline or read_at > worker.step_deadline):
             event_count = append_event(events, event_count, ReviewEvent.LATE.value, worker.handle, 0)
-        if not worker.handle or read_at <= worker.next_review_at:
+        if not _is_review_due(worker, read_at):
             continue
         worker.next_review_at, worker.ping_sequence = now + PING_INTERVAL_SECONDS, compute_ping_sequence(now)
         # A reserve worker is often idle when a storm needs it, so its silence must be noticed just as quickly.

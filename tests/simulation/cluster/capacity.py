@@ -130,13 +130,13 @@ class LimitedProcess(RouterProcess):
         _call_before(self.core, "receive_messages", self._charge_messages)
         self._report_utilization(self.cluster.events.now, 0.0)
 
-    def receive_worker_input(self, callback, *arguments):
-        link, now = callback.__self__, self.cluster.events.now
+    def receive_worker_input(self, link):
+        now = self.cluster.events.now
         # One read takes all frames that have waited in a socket.
         if self._read_times.get(link, 0.0) < self.machine.ready_since:
             self._read_times[link] = now
             self._charge_socket_calls(1)
-        super().receive_worker_input(callback, *arguments)
+        super().receive_worker_input(link)
 
     def admit_handshake(self, accept_worker):
         now = self.cluster.events.now

@@ -26,7 +26,11 @@ _ALTERNATIVES = [
     # From this many readers on, a process is in the batched mode.
     [
         {"router.core.load._IDLE_STREAM_COUNT": -1, "router.core.load._BUSY_STREAM_COUNT": 0},
-        {"router.core.load._IDLE_STREAM_COUNT": 0, "router.core.load._BUSY_STREAM_COUNT": 3},
+        {
+            "router.core.load._IDLE_STREAM_COUNT": 0,
+            "router.core.load._BUSY_STREAM_COUNT": 3,
+            "router.core.load._LOADED_STREAM_COUNT": 2,
+        },
     ],
     [{"streams.segments.table._MAX_ENTRY_BYTES": 1}, {"streams.segments.table._MAX_ENTRY_BYTES": 200}],
     [{"streams.leader.subscriptions._BACKLOG_TOKENS": 3}, {"streams.leader.subscriptions._BACKLOG_TOKENS": 16}],

@@ -78,12 +78,16 @@ class WorkerLink:
     def _arrive_at_router(self, receive, is_close):
         self._unread_input.append(receive)
         if self.is_urgent or is_close:
-            self._read_socket()
+            self.read_socket()
             self.process.core.handle_urgent_input()
         else:
-            self.process.receive_worker_input(self._read_socket)
+            self.process.receive_worker_input(self)
 
-    def _read_socket(self):
+    @property
+    def worker_handle(self):
+        return self._pool_listener.worker_handle if self._pool_listener else 0
+
+    def read_socket(self):
         while self._unread_input:
             self._unread_input.pop(0)()
 

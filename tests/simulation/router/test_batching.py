@@ -11,7 +11,6 @@ from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import load as core_load
 from nobleflow.router.core import router_core as core
 from nobleflow.router.core.config import CoreConfig
-from nobleflow.scheduling.workers.session import INITIAL_HOLD_PERIOD_SECONDS
 from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -74,8 +73,8 @@ def test_busy_process_batches_frames_and_disk_writes():
 
 
 @pytest.fixture
-def busy_cluster(monkeypatch, request):
-    """Every process ticks, and the wall clocks differ by thirds of a tick. The parameter is a CPU utilization."""
+def busy_cluster(monkeypatch):
+    """Every process ticks, and the wall clocks differ by thirds of a tick."""
     monkeypatch.setattr(core_load, "_IDLE_STREAM_COUNT", -1)
     monkeypatch.setattr(core_load, "_BUSY_STREAM_COUNT", 0)
     cluster = SimulatedCluster()
@@ -84,7 +83,7 @@ def busy_cluster(monkeypatch, request):
         router.start()
         cluster.advance_time(TICK_SECONDS / 3)
     cluster.run_until(cluster.is_ready)
-    report_utilization(cluster, getattr(request, "param", 0.0))
+    report_utilization(cluster, 0.0)
     cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=70, round_trip_seconds=ROUND_TRIP_SECONDS)
     cluster.advance_time(2)
     return cluster
@@ -188,13 +187,30 @@ def test_workers_hold_tokens_only_while_the_cpu_is_nearly_full(busy_cluster):
         assert (measure_latency(busy_cluster, busy_cluster.routers[0]) > 1.6 * TICK_SECONDS) == is_hold_expected
 
 
-@pytest.mark.parametrize(("busy_cluster", "is_hold_expected"), [(0.2, False), (0.6, True)], indirect=["busy_cluster"])
-def test_new_worker_holds_tokens_at_first_unless_the_process_has_cpu_to_spare(busy_cluster, is_hold_expected):
-    assert (measure_latency(busy_cluster, busy_cluster.routers[0]) > 1.5 * TICK_SECONDS) == is_hold_expected
+@pytest.fixture
+def loaded_cluster(busy_cluster, monkeypatch):
+    monkeypatch.setattr(core_load, "_LOADED_STREAM_COUNT", 0)
+    busy_cluster.advance_time(1)
+    return busy_cluster
 
-    busy_cluster.advance_time(INITIAL_HOLD_PERIOD_SECONDS)
 
-    assert measure_latency(busy_cluster, busy_cluster.routers[0]) < TICK_SECONDS + 0.005
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_loaded_process_reads_a_decoding_worker_in_every_second_tick(loaded_cluster, router_index):
+    latency_seconds = measure_latency(loaded_cluster, loaded_cluster.routers[router_index])
+
+    assert 1.5 * TICK_SECONDS < latency_seconds < 2 * TICK_SECONDS + 0.005
+
+
+def test_first_token_of_a_loaded_process_waits_for_one_tick(loaded_cluster):
+    worker, latencies = loaded_cluster.workers[0], []
+    for index in range(16):
+        loaded_cluster.advance_time(index * TICK_SECONDS / 3)
+        client = loaded_cluster.open_stream(router=loaded_cluster.routers[0], answer_length=9)
+        loaded_cluster.run_until(lambda client=client: client.is_finished and not worker.agent.jobs)
+        emitted_at = worker.simulated_jobs[-1].emit_times[0] - START_MONOTONIC_TIME
+        latencies.append(next(time for time, count in client.response.arrivals if count) - emitted_at)
+
+    assert max(latencies) - ROUND_TRIP_SECONDS / 2 < TICK_SECONDS + 0.015
 
 
 @pytest.mark.parametrize("router_index", [0, 1])

@@ -19,7 +19,7 @@ class CoreConfig(StreamConfig, kw_only=True, frozen=True):
     """Silence after which followers replace a segment's leader."""
     journal_min_free_bytes: Annotated[int, Meta(gt=0)] = _JOURNAL_DEFAULTS.journal_min_free_bytes
     """With less free disk space, the router takes no new streams."""
-    max_flush_interval_seconds: Annotated[float, Meta(ge=0, le=MAX_TICK_SECONDS)] = 0.06
+    max_flush_interval_seconds: Annotated[float, Meta(ge=0, le=MAX_TICK_SECONDS)] = 0.05
     """Time between two journal batches under load. It is half as long again while the CPU is nearly full."""
 
     def build_journal_config(self) -> JournalConfig:

@@ -6,11 +6,11 @@ from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
+_LOADED_STREAM_COUNT = 256
 _LONG_TICK_START_UTILIZATION = 0.85
 _LONG_TICK_END_UTILIZATION = 0.66
 """A long tick saves about a sixth, so it ends when the usual one would stay just below the first value."""
 _MIN_HOLD_UTILIZATION = 0.85
-_MIN_INITIAL_HOLD_UTILIZATION = 0.4
 _SATURATED_UTILIZATION = 0.92
 _SATURATED_LAG_SECONDS = 0.015
 _STARVED_LAG_SECONDS = 0.08
@@ -30,6 +30,11 @@ def compute_tick_share(batching_share: float) -> float:
     return next(share for share in (1.0, 0.5, 0.25, 0.0) if batching_share >= share)
 
 
+def needs_alternating_reads(stream_count: int, tick_seconds: float, max_hold_seconds: float) -> bool:
+    """Return whether a decoding worker is read only in every second tick, which holds its tokens for one more."""
+    return stream_count >= _LOADED_STREAM_COUNT and 0 < tick_seconds <= max_hold_seconds
+
+
 def compute_long_tick(tick_seconds: float, max_hold_seconds: float) -> float:
     """For the same added latency, a longer tick saves far more CPU than a hold at the workers. See journal/tick.md."""
     return min(1.5 * tick_seconds, tick_seconds + max_hold_seconds, MAX_TICK_SECONDS)
@@ -38,11 +43,6 @@ def compute_long_tick(tick_seconds: float, max_hold_seconds: float) -> float:
 def compute_hold_share(utilization: float) -> float:
     """If the CPU is nearly full even with long ticks, workers hold tokens too, which saves their packets."""
     return min(max((utilization - _MIN_HOLD_UTILIZATION) / (_SATURATED_UTILIZATION - _MIN_HOLD_UTILIZATION), 0.0), 1.0)
-
-
-def compute_initial_hold_share(utilization: float) -> float:
-    """A process with CPU to spare, such as one that has restarted and gets its workers back, asks for no hold."""
-    return float(utilization > _MIN_INITIAL_HOLD_UTILIZATION)
 
 
 class LoadShedder:

@@ -16,6 +16,8 @@ from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.kernels import Bytes, Integers
+from nobleflow.dataplane.liveness import WorkerRow
+from nobleflow.dataplane.read_schedule import postpone_reads
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.journal.consensus.fences import CONFIRMATION_LIFETIME_SECONDS, LEDGER_TIMEOUT_SECONDS
@@ -38,9 +40,9 @@ from nobleflow.router.core.load import (
     LoadShedder,
     compute_batching_share,
     compute_hold_share,
-    compute_initial_hold_share,
     compute_long_tick,
     compute_tick_share,
+    needs_alternating_reads,
 )
 from nobleflow.router.core.pacing import FramePacer
 from nobleflow.router.core.ticks import NoRuns, TickSchedule, TickTime, Timers
@@ -106,7 +108,8 @@ class CoreHost(Timers, Protocol):
     def defer_worker_reads(self, is_deferred: bool) -> None:
         """While reads are deferred, workers' frames wait in their sockets for `read_worker_sockets`."""
 
-    def read_worker_sockets(self) -> None: ...
+    def read_worker_sockets(self, workers: Sequence[WorkerRow], /) -> None:
+        """Read all sockets but those of the `workers` whose `next_read_at` is still to come."""
 
 
 class RouterCore:
@@ -224,7 +227,7 @@ class RouterCore:
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
-        self._is_secret_missing = False
+        self._is_secret_missing = self._alternates_reads = False
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: set[ProcessId] = set()
@@ -476,7 +479,12 @@ class RouterCore:
         self._detect_pause(now, is_timer=True)
         self._pacer.start_tick(self._ticks.tick_seconds, now)
         if tick_seconds := self._ticks.tick_seconds:
-            self._host.read_worker_sockets()
+            ingress = self._sessions.ingress
+            if self._alternates_reads:
+                postpone_reads(
+                    ingress.workers.rows, ingress.jobs.rows, self._ticks.get_tick_number(), tick_seconds, now
+                )
+            self._host.read_worker_sockets(ingress.workers.rows)
         self._registry.parse_reports()
         self._deliver_local_messages()
         if tick_seconds:
@@ -506,13 +514,14 @@ class RouterCore:
         self._send_messages()
 
     def _adapt_batching(self) -> None:
-        share = compute_batching_share(max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs)))
+        stream_count = max(len(self._reader_registry.readers), len(self._sessions.ingress.jobs))
+        share = compute_batching_share(stream_count)
         hold_seconds = share * self._config.max_token_hold_seconds
-        self._sessions.initial_hold_seconds = compute_initial_hold_share(self._shedder.utilization) * hold_seconds
         self._sessions.token_hold_seconds = compute_hold_share(self._shedder.utilization) * hold_seconds
         self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
         if self._shedder.needs_long_tick:
             self._ticks.tick_seconds = compute_long_tick(self._ticks.tick_seconds, hold_seconds)
+        self._alternates_reads = needs_alternating_reads(stream_count, self._ticks.tick_seconds, hold_seconds)
         self._sessions.ingress.read_interval_seconds = self._ticks.tick_seconds
         self._host.defer_worker_reads(self._ticks.tick_seconds > 0)
         self._ticks.request_flush()

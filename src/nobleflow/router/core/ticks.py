@@ -6,7 +6,7 @@ a token waits for one tick on any path.
 """
 
 from collections.abc import Callable, Iterable
-from math import inf
+from math import floor, inf
 from typing import Protocol
 
 from nobleflow.cluster.outbox import RelayMessage
@@ -124,6 +124,10 @@ class TickSchedule:
 
     def get_tick_time(self) -> float:
         return self._clock.monotonic() + self._clock_offset_seconds
+
+    def get_tick_number(self) -> int:
+        """Return the number of the running tick. `tick_seconds` must not be 0."""
+        return floor(self.get_tick_time() / self.tick_seconds + _EARLY_SHARE)
 
     def record_frame(self, sender_id: ProcessId, peer_time: TickTime, messages: Iterable[object]) -> None:
         self._clock_offset_seconds = max(self._clock_offset_seconds, peer_time.seconds - self._clock.monotonic())

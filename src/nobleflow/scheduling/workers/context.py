@@ -34,8 +34,6 @@ class SessionContext:
     health: OwnHealth
     run_history: RunHistory = field(default_factory=RunHistory)
     token_hold_seconds: float = 0.0
-    initial_hold_seconds: float = 0.0
-    """For a worker that joins a busy process. Many do so when a router fails, and CPU and network are scarcest."""
     # The stream layer is built on top of the pools, and sets this afterwards.
     answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)
 

@@ -40,8 +40,6 @@ from nobleflow.scheduling.workers.job_table import JobTable
 from nobleflow.scheduling.workers.prompt_permits import ReleasePermit, ReportPreparation
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
-INITIAL_HOLD_PERIOD_SECONDS = 30.0
-
 _REFUSAL_BACKOFF_SECONDS = 0.2
 _TLS_RECORD_BYTES = 16 << 10
 """A worker notices a long `Prepare` once this much has arrived, and then reports."""
@@ -72,12 +70,9 @@ class WorkerSession:
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
-        self._initial_hold_seconds = context.initial_hold_seconds
 
     def send_ping(self, sequence: int, idle_report_interval_seconds: float, now: float) -> None:
         hold_seconds = self._context.token_hold_seconds
-        if now < self.worker.connected_at + INITIAL_HOLD_PERIOD_SECONDS:
-            hold_seconds = max(hold_seconds, self._initial_hold_seconds)
         self.detector.expect_hold(hold_seconds)
         self.connection.send_frame(Ping(sequence, hold_seconds, idle_report_interval_seconds))
 

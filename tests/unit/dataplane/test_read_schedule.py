@@ -1,0 +1,59 @@
+from math import inf
+from random import Random
+
+import pytest
+
+from nobleflow.dataplane.batches import list_events
+from nobleflow.dataplane.ingress import Ingress
+from nobleflow.dataplane.prefills import JobRow
+from nobleflow.dataplane.read_schedule import postpone_reads
+from nobleflow.dataplane.reviews import check_workers
+
+TICK_SECONDS, NOW = 0.05, 10.0
+
+
+def add_decoding_worker(ingress):
+    worker = ingress.workers.allocate_row("worker")
+    worker.heard_at, worker.report_deadline, worker.step_deadline = NOW - TICK_SECONDS, inf, inf
+    job = ingress.add_job("job", JobRow(), worker)
+    job.epoch, job.next_offset, job.prefill_position, job.context_token_count = 1, 5, 100, 100
+    return worker, job
+
+
+def run_tick(ingress, tick_number):
+    postpone_reads(ingress.workers.rows, ingress.jobs.rows, tick_number, TICK_SECONDS, NOW)
+
+
+@pytest.mark.parametrize(("tick_number", "expected_flags"), [(0, [True, False] * 2), (7, [False, True] * 2)])
+def test_each_tick_postpones_the_other_half_of_the_workers_and_their_reviews(tick_number, expected_flags):
+    ingress = Ingress(Random(0))
+    workers = [add_decoding_worker(ingress)[0] for _ in range(4)]
+
+    run_tick(ingress, tick_number)
+
+    assert [worker.next_read_at > NOW for worker in workers] == expected_flags
+    assert all(worker.next_read_at < NOW + TICK_SECONDS for worker in workers)
+    events = list_events(check_workers(ingress.workers.rows, ingress.jobs.rows, NOW, NOW))
+    assert [worker.handle not in {handle for _, handle, _ in events} for worker in workers] == expected_flags
+
+
+@pytest.mark.parametrize(
+    ("row_index", "field", "value"),
+    [
+        (0, "heard_at", NOW - 2 * TICK_SECONDS),
+        (0, "report_deadline", NOW - 0.001),
+        (0, "step_deadline", NOW - 0.001),
+        (0, "is_watched", True),
+        (1, "is_watched", True),
+        (1, "next_offset", 0),
+        (1, "prefill_position", 99),
+    ],
+)
+def test_worker_whose_frame_is_awaited_is_not_postponed(row_index, field, value):
+    ingress = Ingress(Random(0))
+    rows = add_decoding_worker(ingress)
+    setattr(rows[row_index], field, value)
+
+    run_tick(ingress, 0)
+
+    assert rows[0].next_read_at <= NOW
