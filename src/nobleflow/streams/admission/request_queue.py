@@ -18,7 +18,9 @@ _FAILOVER_SECONDS = START_TIMEOUT_SECONDS + _BURST_SECONDS
 _OVERLOAD_MEMORY_SECONDS = 2.0
 """An overload ends this long after its last refusal."""
 _OVERLOAD_WAIT_SECONDS = 0.8
-"""A saturated ledger frees the window about this often, so every wallet gets a turn."""
+"""A saturated ledger frees the window about this often."""
+_MINOR_WALLET_WAIT_SECONDS = 2 * _OVERLOAD_WAIT_SECONDS
+"""For a wallet with less than half of the mean number of requests. It must not miss its turn because of the others."""
 
 
 class QueuedRequest(NamedTuple):
@@ -62,8 +64,11 @@ class RequestQueue:
         tolerated_seconds = _FAILOVER_SECONDS if self._has_seen_outage else _BURST_SECONDS
         requests = []
         if now < self._overloaded_until or now > self._nonempty_since + tolerated_seconds:
+            wallet_count = len(self._wallet_queues)
             for wallet_id, queue in list(self._wallet_queues.items()):
-                while queue and queue[0].queued_at < now - _OVERLOAD_WAIT_SECONDS:
+                is_minor = 2 * len(queue) * wallet_count < self._request_count
+                wait_seconds = _MINOR_WALLET_WAIT_SECONDS if is_minor else _OVERLOAD_WAIT_SECONDS
+                while queue and queue[0].queued_at < now - wait_seconds:
                     requests.append(queue.popleft())
                     self._overloaded_until = now + _OVERLOAD_MEMORY_SECONDS
                 if not queue:
