@@ -270,6 +270,17 @@ def test_cpu_and_validity_cover_the_measured_window(history, lag_second, max_lag
     assert report.valid is is_valid
 
 
+def test_report_names_the_late_load_process(history):
+    for second in range(1, 111):
+        for name, late_seconds, cpu_seconds in [("load-0-0", 0.01, 0.5), ("load-3-1", 0.25, 0.9)]:
+            history.writer.write_global_record(LoadSample(name, second, 1000, 0.3, late_seconds, cpu_seconds))
+    report = history.build_report()
+    assert report.load_generator.latest_process == "load-3-1"
+    assert report.invalid_reasons == [
+        "process load-3-1, which used up to 90% of a CPU, was over 20 ms late for 25.0% of the run; the limit is 2%"
+    ]
+
+
 def test_interruption_is_an_infinite_stall_in_valid_json_and_in_pools(history, tmp_path):
     history.add_stream(20, event="interrupted")
     history.add_stream(20, stall=0.5)

@@ -42,6 +42,13 @@ class NodeFaultFigures(Struct):
     longest_admission_gap_seconds: float
 
 
+class LoadProcessFigures(Struct):
+    max_cpu_ratio: float
+    """In its busiest second."""
+    max_lag_seconds: float
+    late_ratio: float
+
+
 class LoadGeneratorFigures(Struct):
     process_count: int
     cpu_microseconds_per_token: float | None
@@ -49,6 +56,9 @@ class LoadGeneratorFigures(Struct):
     late_ratio: float
     """Of the process that was late for longest."""
     local_error_count: int
+    latest_process: str | None = None
+    """The one with `late_ratio`. The name `load-H-P` is that of process P of the host with the index H."""
+    processes: dict[str, LoadProcessFigures] = {}
 
 
 class Report(Struct, kw_only=True):
@@ -255,30 +265,40 @@ def _measure_throughput_dip(measurements: Measurements, start_time: float) -> fl
 def _summarize_load(measurements: Measurements, token_count: float) -> LoadGeneratorFigures:
     """Lag counts from the end of the warm-up for as long as tokens arrive, because those streams are measured."""
     run = measurements.run
-    processes: list[list[LoadSample]] = []
-    for samples in measurements.load_samples.values():
+    measured: list[LoadSample] = []
+    processes: dict[str, LoadProcessFigures] = {}
+    for name, samples in measurements.load_samples.items():
         end_time = max([run.duration_seconds, *(sample.ended_at for sample in samples if sample.token_count)])
-        processes.append([sample for sample in samples if run.warmup_seconds + 0.5 < sample.ended_at <= end_time])
-    measured = [sample for samples in processes for sample in samples]
+        if samples := [sample for sample in samples if run.warmup_seconds + 0.5 < sample.ended_at <= end_time]:
+            measured += samples
+            processes[name] = LoadProcessFigures(
+                max_cpu_ratio=max(sample.cpu_seconds for sample in samples),
+                max_lag_seconds=max(sample.max_lag_seconds for sample in samples),
+                late_ratio=fmean(sample.late_seconds for sample in samples),
+            )
     cpu_seconds = sum(sample.cpu_seconds for sample in measured if sample.ended_at < run.duration_seconds + 0.5)
     return LoadGeneratorFigures(
-        process_count=len(processes),
+        process_count=len(measurements.load_samples),
         cpu_microseconds_per_token=_divide(1e6 * cpu_seconds, token_count),
         max_lag_seconds=max((sample.max_lag_seconds for sample in measured), default=0),
-        late_ratio=max((fmean(s.late_seconds for s in samples) for samples in processes if samples), default=0),
+        late_ratio=max((process.late_ratio for process in processes.values()), default=0),
         local_error_count=sum(s.local_error_count for samples in measurements.load_samples.values() for s in samples),
+        latest_process=max(processes, key=lambda name: processes[name].late_ratio, default=None),
+        processes=processes,
     )
 
 
 def _list_invalid_reasons(load: LoadGeneratorFigures) -> list[str]:
     reasons = []
-    if load.late_ratio > MAX_LATE_RATIO:
-        reasons.append(
-            f"a load process was over {LATE_THRESHOLD_SECONDS * 1000:g} ms late for {load.late_ratio:.1%} of the run;"
-            f" the limit is {MAX_LATE_RATIO:.0%}"
-        )
-    if load.max_lag_seconds > MAX_LAG_SECONDS:
-        reasons.append(f"a load process lagged by {load.max_lag_seconds:.2f} s; the limit is {MAX_LAG_SECONDS} s")
+    for name, process in load.processes.items():
+        subject = f"process {name}, which used up to {process.max_cpu_ratio:.0%} of a CPU,"
+        if process.late_ratio > MAX_LATE_RATIO:
+            reasons.append(
+                f"{subject} was over {LATE_THRESHOLD_SECONDS * 1000:g} ms late for {process.late_ratio:.1%} of the run;"
+                f" the limit is {MAX_LATE_RATIO:.0%}"
+            )
+        if process.max_lag_seconds > MAX_LAG_SECONDS:
+            reasons.append(f"{subject} lagged by {process.max_lag_seconds:.2f} s; the limit is {MAX_LAG_SECONDS} s")
     if load.local_error_count:
         reasons.append(f"{load.local_error_count} connections failed for lack of ports, file descriptors or memory")
     return reasons

@@ -56,7 +56,8 @@ def format_summary(report: Report) -> str:
         "event loop stalls": f"longest {report.longest_event_loop_stall_seconds:.2f} s "
         f"({_format_items(report.event_loop_stall_counts_by_cause, ',')})",
         "load generator": f"{load.process_count} processes, {_format_number(load.cpu_microseconds_per_token, '.1f')} "
-        f"µs/token, longest lag {load.max_lag_seconds * 1000:.0f} ms, late {load.late_ratio:.2%} of the time",
+        f"µs/token, longest lag {load.max_lag_seconds * 1000:.0f} ms, late {load.late_ratio:.2%} of the time "
+        f"({load.latest_process})",
     }
     later_turns = report.later_turn_time_to_first_token_seconds
     percentiles = {
