@@ -4,6 +4,7 @@
 
 Arrivals are open-loop, and latency counts from the scheduled time. Every reservation carries a new idempotency key
 and is settled 10 to 20 s later. The run ends with an audit. DIRECTORY keeps the preloaded database for later runs.
+With --log, the ledger switches to the log first. Each standby has its own service, as a replicated node does.
 """
 
 import argparse
@@ -13,10 +14,12 @@ import heapq
 import multiprocessing
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from array import array
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -37,7 +40,15 @@ from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
-from nobleflow.protocol.ledger import Audit, GetWallets, Reserve, Settle
+from nobleflow.protocol.ledger import (
+    Audit,
+    GetWallets,
+    ListReceipts,
+    ListSelfDealing,
+    ListWorkerAccounts,
+    Reserve,
+    Settle,
+)
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 
 HOT_WALLET_SHARE = 0.2
@@ -68,7 +79,7 @@ APPLY_PRELOADED_RECEIPTS = """
 
 @dataclass(frozen=True)
 class Step:
-    address: str
+    addresses: list[str]
     link_options: LinkOptions
     client_count: int
     wallet_count: int
@@ -80,7 +91,7 @@ class Step:
 
 @dataclass
 class StepResult:
-    latencies: list[float]
+    latencies: "array[float]"
     """Of the operations that were scheduled in the measured interval."""
     completed_count: int = 0
     """Of the operations that were answered in it."""
@@ -89,7 +100,7 @@ class StepResult:
 
 async def offer_load(step: Step) -> StepResult:
     random = Random()
-    result = StepResult([])
+    result = StepResult(array("f"))
     window_start = step.start_time + WARM_UP_SECONDS
     window_end = window_start + step.measured_seconds
     due_settlements: list[tuple[float, str, str, int]] = []
@@ -116,7 +127,7 @@ async def offer_load(step: Step) -> StepResult:
 
     async with contextlib.AsyncExitStack() as stack:
         clients = [
-            await stack.enter_async_context(LedgerClient([step.address], step.link_options))
+            await stack.enter_async_context(LedgerClient(step.addresses, step.link_options))
             for _ in range(step.client_count)
         ]
         segments = [(0.0, b"")] * len(clients)
@@ -156,6 +167,8 @@ async def preload_database(client: LedgerClient, dsn: str, wallet_count: int, re
     start = time.monotonic()
     await client.create_wallets([f"wallet-{index}" for index in range(wallet_count)], INITIAL_BALANCE)
     print(f"created {wallet_count:,} wallets in {time.monotonic() - start:.1f} s")
+    if not receipt_count:
+        return
     now = int(time.time())
     first_time = now - receipt_count // PEAK_RECEIPTS_PER_SECOND
     # One stored refusal makes the service create a partition. There are as many as a week of retention has.
@@ -178,14 +191,14 @@ async def preload_database(client: LedgerClient, dsn: str, wallet_count: int, re
 
 
 @contextlib.contextmanager
-def run_standby(directory: Path, primary_directory: Path, primary_dsn: str, port: int) -> Iterator[None]:
+def run_standby(directory: Path, primary_directory: Path, primary_dsn: str, port: int) -> Iterator[str]:
     directory.mkdir()
     try:
         options = ["--write-recovery-conf", "--checkpoint=fast", f"--pgdata={directory / 'data'}"]
         subprocess.run([find_postgres_directory() / "pg_basebackup", f"--dbname={primary_dsn}", *options], check=True)
         shutil.copy(primary_directory / "password", directory)
-        with run_standalone_postgres(directory, port):
-            yield
+        with run_standalone_postgres(directory, port) as dsn:
+            yield dsn
     finally:
         shutil.rmtree(directory)
 
@@ -216,13 +229,19 @@ def find_postmaster(directory: Path) -> psutil.Process:
     return psutil.Process(int((directory / "data/postmaster.pid").read_text().split()[0]))
 
 
-async def measure_step(step: Step, servers: dict[str, psutil.Process], dsn: str, auditor: LedgerClient | None) -> int:
+async def measure_step(
+    step: Step,
+    servers: dict[str, psutil.Process],
+    dsn: str,
+    run_scans: Callable[[], Awaitable[None]],
+    end_measurement: Callable[[], Awaitable[None]],
+) -> int:
     """Print the figures of one rate, and return the credits that the clients saw charged."""
     connection = await asyncpg.connect(dsn)
     with ProcessPoolExecutor(LOAD_PROCESS_COUNT, multiprocessing.get_context("spawn")) as pool:
         futures = [asyncio.wrap_future(pool.submit(run_load_process, step)) for _ in range(LOAD_PROCESS_COUNT)]
         await asyncio.sleep(step.start_time + WARM_UP_SECONDS - time.monotonic())
-        audit_task = asyncio.create_task(auditor.execute(Audit(), None)) if auditor else None
+        scan_task = asyncio.ensure_future(run_scans())
         cpu_before = {name: read_cpu_seconds(process) for name, process in servers.items()}
         wal_position = await connection.fetchval("SELECT pg_current_wal_lsn()")
         # Unlike CHECKPOINT, a backup starts one that is spread over time, as a timed checkpoint is.
@@ -234,17 +253,62 @@ async def measure_step(step: Step, servers: dict[str, psutil.Process], dsn: str,
         cores = {
             name: (read_cpu_seconds(servers[name]) - cpu) / step.measured_seconds for name, cpu in cpu_before.items()
         }
+        memory_bytes = servers["service"].memory_info().rss
+        await end_measurement()
         results = await asyncio.gather(*futures)
-    assert audit_task is None or not (await audit_task).violations
+    await scan_task
     p50, p99, worst = 1000 * numpy.quantile(numpy.concatenate([row.latencies for row in results]), [0.5, 0.99, 1])
     print(
         f"offered {step.operations_per_second * LOAD_PROCESS_COUNT:,.0f}/s,"
         f" completed {sum(row.completed_count for row in results) / step.measured_seconds:,.0f}/s,"
         f" p50/p99/max {p50:.0f}/{p99:.0f}/{worst:.0f} ms,"
         f" cores: {', '.join(f'{name} {value:.2f}' for name, value in cores.items())},"
-        f" WAL {wal_byte_count / step.measured_seconds / 1e6:.1f} MB/s, load average {os.getloadavg()[0]:.0f}"
+        f" WAL {wal_byte_count / step.measured_seconds / 1e6:.1f} MB/s,"
+        f" service {memory_bytes / 1e9:.2f} GB, load average {os.getloadavg()[0]:.0f}"
     )
     return sum(row.charged for row in results)
+
+
+async def run_scans(client: LedgerClient, arguments: argparse.Namespace) -> None:
+    lists = [
+        *(ListReceipts(wallet_id) for wallet_id in (None, "wallet-0", "wallet-1")),
+        ListReceipts(worker_id="worker-1"),
+        ListWorkerAccounts(),
+        ListSelfDealing(0, 5000),
+    ]
+    for operation in lists * arguments.lists_under_load + [Audit()] * arguments.audit_under_load:
+        start = time.monotonic()
+        result = await client.execute(operation, None)
+        assert not getattr(result, "violations", None), result
+        print(f"{operation} took {time.monotonic() - start:.2f} s")
+
+
+async def time_first_answer(client: LedgerClient, wallet_count: int) -> float:
+    """The operation needs as many wallets as a batch does."""
+    start = time.monotonic()
+    await client.execute(GetWallets([f"wallet-{Random().randrange(wallet_count)}" for _ in range(1000)]), None)
+    return time.monotonic() - start
+
+
+async def promote_standby(primary: psutil.Process, standby_dsn: str, client: LedgerClient, wallet_count: int) -> None:
+    connection = await asyncpg.connect(standby_dsn)
+    primary.send_signal(signal.SIGQUIT)
+    await connection.execute("SELECT pg_promote(wait => false)")
+    while await connection.fetchval("SELECT pg_is_in_recovery()"):
+        await asyncio.sleep(0.005)
+    await connection.close()
+    print(f"the standby's service answered {await time_first_answer(client, wallet_count):.2f} s after the promotion")
+
+
+async def print_disk_usage(dsn: str, receipt_count: int) -> None:
+    """The pages of receipts that are only in the log so far are not stored yet, so a short run shows too little."""
+    sql = """SELECT chr(get_byte(name, 0)), count(*), sum(length(payload)) FROM pages GROUP BY 1
+             UNION ALL SELECT 'log', count(*), sum(length(payload)) FROM batches
+             UNION ALL SELECT 'files', 0, sum(pg_total_relation_size(relid))::int8 + pg_total_relation_size('batches')
+             FROM pg_partition_tree('pages')"""
+    async with asyncpg.create_pool(dsn, min_size=1) as pool:
+        sizes = [f"{kind}: {count:,} rows of {size / 1e6:,.1f} MB" for kind, count, size in await pool.fetch(sql)]
+    print(f"one copy, with {receipt_count:,} receipts; {'; '.join(sizes)}")
 
 
 async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
@@ -253,41 +317,53 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
     dsn = stack.enter_context(run_standalone_postgres(directory / "primary", ports.allocate_ports(1)))
     await require_standbys(dsn, 0)
     link_options = LinkOptions(LEDGER_SERVICE, generate_secrets())
-    write_secrets(directory / "secrets.json", link_options.secrets)
-    port = ports.allocate_ports(1)
-    command = ["-m", "nobleflow", "ledger", "serve", f"--port={port}", f"--secrets-file={directory / 'secrets.json'}"]
-    service = stack.enter_context(psutil.Popen([sys.executable, *command], env=os.environ | {"NOBLEFLOW_DSN": dsn}))
-    stack.callback(service.terminate)
-    servers = {"service": service, "primary": find_postmaster(directory / "primary")}
-    address = f"127.0.0.1:{port}"
+    write_secrets(secrets_file := directory / "secrets.json", link_options.secrets)
+    service_ports = [ports.allocate_ports(1) for _ in range(1 + arguments.standbys)]
+    addresses = [f"127.0.0.1:{port}" for port in service_ports]
 
-    async with LedgerClient([address], link_options) as client:
-        if (await client.execute(GetWallets(["wallet-0"]), 30)).wallets == [None]:
-            await preload_database(client, dsn, arguments.wallets, arguments.receipts)
-        for index in range(arguments.standbys):
+    def start_service(service_dsn: str, port: int) -> psutil.Popen:
+        options = [f"--port={port}", f"--secrets-file={secrets_file}", *["--switch-to-log"] * arguments.log]
+        command = [sys.executable, "-m", "nobleflow", "ledger", "serve", *options]
+        service = stack.enter_context(psutil.Popen(command, env=os.environ | {"NOBLEFLOW_DSN": service_dsn}))
+        stack.callback(service.terminate)
+        return service
+
+    servers = {"service": start_service(dsn, service_ports[0]), "primary": find_postmaster(directory / "primary")}
+    async with LedgerClient(addresses, link_options) as client:
+        print(f"the service answered {await time_first_answer(client, arguments.wallets):.1f} s after its start")
+        if await client.get_wallets(["wallet-0"]) == [None]:
+            await preload_database(client, dsn, arguments.wallets, 0 if arguments.log else arguments.receipts)
+        dsns = []
+        for index, port in enumerate(service_ports[1:]):
             standby_directory = directory / f"standby-{index}"
-            stack.enter_context(run_standby(standby_directory, directory / "primary", dsn, ports.allocate_ports(1)))
+            standby = run_standby(standby_directory, directory / "primary", dsn, ports.allocate_ports(1))
+            dsns.append(stack.enter_context(standby))
             servers[standby_directory.name] = find_postmaster(standby_directory)
+            servers[f"service-{index}"] = start_service(dsns[-1], port)
         await require_standbys(dsn, arguments.standbys)
 
-        start = time.monotonic()
-        before = await client.execute(Audit(), None)
-        print(f"audited {before.settled_receipt_count:,} receipts in {time.monotonic() - start:.1f} s")
+        if not arguments.no_audit:
+            start = time.monotonic()
+            before = await client.execute(Audit(), None)
+            print(f"audited {before.settled_receipt_count:,} receipts in {time.monotonic() - start:.1f} s")
         charged = 0
-        for rate in arguments.rates:
+        for index, rate in enumerate(arguments.rates, 1):
             client_count, process_rate = arguments.clients // LOAD_PROCESS_COUNT, rate / LOAD_PROCESS_COUNT
-            start = time.monotonic() + 3
+            load = client_count, arguments.wallets, process_rate
             step = Step(
-                address,
-                link_options,
-                client_count,
-                arguments.wallets,
-                process_rate,
-                start,
+                addresses,
+                LinkOptions(LEDGER_SERVICE, link_options.secrets),
+                *load,
+                time.monotonic() + 3,
                 arguments.seconds,
                 arguments.checkpoint,
             )
-            charged += await measure_step(step, servers, dsn, client if arguments.audit_under_load else None)
+            end_measurement: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
+            if arguments.failover and index == len(arguments.rates):
+                end_measurement = partial(promote_standby, servers["primary"], dsns[0], client, arguments.wallets)
+            charged += await measure_step(step, servers, dsn, partial(run_scans, client, arguments), end_measurement)
+        if arguments.no_audit:
+            return
         after = await client.execute(Audit(), None)
         assert not after.violations, after
         assert (before.balances - after.balances, before.reserved) == (charged, after.reserved), (
@@ -296,6 +372,8 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
             charged,
         )
         print(f"the audit balances, and the wallets lost exactly the {charged:,} credits that the clients settled")
+        if arguments.log:
+            await print_disk_usage(dsns[0] if arguments.failover else dsn, after.settled_receipt_count)
 
 
 def main() -> None:
@@ -308,6 +386,10 @@ def main() -> None:
     parser.add_argument("--receipts", type=int, default=20_000_000)
     parser.add_argument("--standbys", type=int, default=0, help="synchronous standbys")
     parser.add_argument("--audit-under-load", action="store_true", help="start an audit in each measured interval")
+    parser.add_argument("--lists-under-load", action="store_true", help="run each list and report in each interval")
+    parser.add_argument("--log", action="store_true", help="switch to the log")
+    parser.add_argument("--failover", action="store_true", help="promote a standby after the last measured interval")
+    parser.add_argument("--no-audit", action="store_true", help="skip the audits, which compare the balances")
     parser.add_argument("--checkpoint", action="store_true", help="start a checkpoint in each measured interval")
     arguments = parser.parse_args()
     if arguments.clients < LOAD_PROCESS_COUNT:

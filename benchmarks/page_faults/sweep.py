@@ -16,11 +16,13 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
+from unittest import mock
 
 import asyncpg
 
 from benchmarks.page_faults.targets import TARGETS, Fault, Target
 from benchmarks.page_faults.workload import Outcome, Session, build_probes, build_writes, classify_answers
+from nobleflow.ledger.log import cache
 from nobleflow.localcluster import PortAllocator
 from tests.integration.ledger.support import Database
 
@@ -34,9 +36,14 @@ class Trial(NamedTuple):
     outcome: Outcome
 
 
-async def run_trials(name: str, directory: Path, port: int, sample_size: int | None = None) -> AsyncIterator[Trial]:
+async def run_trials(
+    name: str, directory: Path, port: int, sample_size: int | None = None, *, has_log: bool = False
+) -> AsyncIterator[Trial]:
     """Without `sample_size`, try all faults of the target `name`. Otherwise try that many of each kind."""
-    async with TARGETS[name](directory, port) as target:
+    async with contextlib.AsyncExitStack() as stack:
+        # The last rows are then only in the log, and the earlier ones only in pages.
+        stack.enter_context(mock.patch.multiple(cache, MIN_LOG_BYTES=30_000, PAGE_COST_BYTES=0, SPARE_BATCH_COUNT=0))
+        target = await stack.enter_async_context(TARGETS[name](directory, port, has_log))
         faults, random = target.faults, Random(0)
         if sample_size:
             groups = [[fault for fault in faults if fault.kind == kind] for kind in ("zeroed", "stale", "flipped bit")]
@@ -71,13 +78,15 @@ async def _vacuum_database(database: Database) -> None:
             await connection.execute("VACUUM", timeout=VACUUM_TIMEOUT_SECONDS)
 
 
-async def run_sweep(directory: Path, names: list[str], sample_size: int | None) -> bool:
+async def run_sweep(directory: Path, names: list[str], sample_size: int | None, has_log: bool) -> bool:
     """Print each trial to stderr and the counts to stdout. Return whether no answer was wrong."""
     counts: Counter[tuple[str, str, Outcome]] = Counter()
     with contextlib.closing(PortAllocator()) as ports:
         for name in names:
             (directory / name).mkdir(parents=True)
-            async for trial in run_trials(name, directory / name, ports.allocate_ports(1), sample_size):
+            async for trial in run_trials(
+                name, directory / name, ports.allocate_ports(1), sample_size, has_log=has_log
+            ):
                 print(name, *trial, sep=", ", file=sys.stderr)
                 counts[name, trial.kind, trial.outcome] += 1
     for key, count in sorted(counts.items()):
@@ -90,9 +99,14 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new directory")
     parser.add_argument("targets", nargs="+", choices=TARGETS)
     parser.add_argument("--sample-size", type=int, help="faults of each kind; default: all")
+    parser.add_argument("--log", action="store_true", help="damage a ledger that has switched to the log")
     arguments = parser.parse_args()
     logging.disable()
-    sys.exit(not asyncio.run(run_sweep(arguments.directory.resolve(), arguments.targets, arguments.sample_size)))
+    sys.exit(
+        not asyncio.run(
+            run_sweep(arguments.directory.resolve(), arguments.targets, arguments.sample_size, arguments.log)
+        )
+    )
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import asyncpg
 
-from benchmarks.page_faults.workload import Session, Step, build_writes
+from benchmarks.page_faults.workload import Session, Step, build_writes, create_ledger
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER, Database
 
@@ -22,7 +22,11 @@ POSTGRES_PAGE_BYTES, BLOCK_BYTES = 8192, 4096
 WAL_HEADER_BYTES, WAL_FRAME_BYTES = 32, 24 + BLOCK_BYTES
 LIST_FILES = """SELECT oid::regclass::text, relfilenode FROM pg_class WHERE relkind IN ('r', 'i', 'S')
                 AND relnamespace::regnamespace::text IN ('public', 'mirror', 'commit_log')
-                AND relname NOT LIKE 'schema_versions%'"""
+                AND relname NOT LIKE 'schema_versions%'
+                UNION SELECT owner.oid::regclass || ' toast ' || toast.relkind::text, toast.relfilenode
+                FROM pg_class AS owner JOIN pg_index ON indrelid = owner.reltoastrelid
+                JOIN pg_class AS toast ON toast.oid IN (indrelid, indexrelid)
+                WHERE owner.relname ~ '^(batches|pages_)'"""
 LIST_CATALOGS = """SELECT relname, pg_relation_filenode(oid) FROM pg_class
                    WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind IN ('r', 'i') AND NOT relisshared"""
 COMMIT_LOG_PATH = "data/pg_xact/0000"
@@ -70,11 +74,12 @@ def generate_faults(old_pages: Pages, pages: Pages) -> Iterator[Fault]:
 
 
 async def write_steps(database: Database, steps: list[Step]) -> None:
+    await create_ledger(database)
     with contextlib.closing(database.create_storage()) as storage:
         assert len(await Session(storage).run_steps(steps)) == len(steps)
 
 
-def build_directory_target(source: Path, faults: list[Fault], port: int | None = None) -> Target:
+def build_directory_target(source: Path, faults: list[Fault], has_log: bool, port: int | None = None) -> Target:
     """`source` holds SQLite's files, or a stopped PostgreSQL server that then gets `port`."""
 
     @contextlib.asynccontextmanager
@@ -85,25 +90,26 @@ def build_directory_target(source: Path, faults: list[Fault], port: int | None =
         with contextlib.ExitStack() as stack:
             stack.callback(shutil.rmtree, directory)
             dsn = stack.enter_context(run_standalone_postgres(directory, port, SERVER_PARAMETERS)) if port else None
-            yield Database(directory, dsn)
+            yield Database(directory, dsn, has_log)
 
     return Target(faults, open_copy)
 
 
 @contextlib.asynccontextmanager
-async def open_sqlite_pages(directory: Path, _: int) -> AsyncIterator[Target]:
+async def open_sqlite_pages(directory: Path, _: int, has_log: bool) -> AsyncIterator[Target]:
     source, versions = directory / "source", []
     for phase in (0, 1):
-        await write_steps(Database(source), build_writes(phase))
+        await write_steps(Database(source, None, has_log), build_writes(phase))
         files = [read_pages(path.name, source, path.name, BLOCK_BYTES) for path in sorted(source.glob("*.sqlite3"))]
         versions.append({key: page for pages in files for key, page in pages.items()})
-    yield build_directory_target(source, list(generate_faults(*versions)))
+    yield build_directory_target(source, list(generate_faults(*versions)), has_log)
 
 
 @contextlib.asynccontextmanager
-async def open_sqlite_frames(directory: Path, _: int) -> AsyncIterator[Target]:
+async def open_sqlite_frames(directory: Path, _: int, has_log: bool) -> AsyncIterator[Target]:
     """The log that a crash leaves. A stale frame is one of the log before the last checkpoint."""
-    database, source, versions = Database(directory / "running"), directory / "source", []
+    database, source, versions = Database(directory / "running", None, has_log), directory / "source", []
+    await create_ledger(database)
     for phase in (0, 1):
         with contextlib.closing(database.create_storage()) as storage:
             await Session(storage).run_steps(build_writes(phase))
@@ -112,11 +118,11 @@ async def open_sqlite_frames(directory: Path, _: int) -> AsyncIterator[Target]:
         names = sorted(path.name for path in source.glob("*-wal"))
         files = [read_pages(name, source, name, WAL_FRAME_BYTES, WAL_HEADER_BYTES) for name in names]
         versions.append({key: page for pages in files for key, page in pages.items()})
-    yield build_directory_target(source, list(generate_faults(*versions)))
+    yield build_directory_target(source, list(generate_faults(*versions)), has_log)
 
 
 @contextlib.asynccontextmanager
-async def open_commit_log(directory: Path, port: int) -> AsyncIterator[Target]:
+async def open_commit_log(directory: Path, port: int, has_log: bool) -> AsyncIterator[Target]:
     """The blocks of `pg_xact`. The flipped bits are those that mark the commits of the workload."""
     source, versions, transaction_ids = directory / "source", [], []
 
@@ -124,7 +130,7 @@ async def open_commit_log(directory: Path, port: int) -> AsyncIterator[Target]:
         return read_pages("pg_xact", source, COMMIT_LOG_PATH, BLOCK_BYTES)
 
     with run_standalone_postgres(source, port, SERVER_PARAMETERS) as dsn:
-        database = Database(source, dsn)
+        await create_ledger(database := Database(source, dsn, has_log))
         with contextlib.closing(database.create_storage()) as storage:
             session = Session(storage)
             for step in (*build_writes(0), *build_writes(1)):
@@ -139,11 +145,13 @@ async def open_commit_log(directory: Path, port: int) -> AsyncIterator[Target]:
     for (transaction_id,) in transaction_ids:
         offset, index = divmod(transaction_id, 4)
         faults.add(Fault("flipped bit", "pg_xact", COMMIT_LOG_PATH, offset, bytes([data[offset] ^ 1 << 2 * index])))
-    yield build_directory_target(source, sorted(faults), port)
+    yield build_directory_target(source, sorted(faults), has_log, port)
 
 
 @contextlib.asynccontextmanager
-async def open_postgres_pages(directory: Path, port: int, *, damages_catalogs: bool = False) -> AsyncIterator[Target]:
+async def open_postgres_pages(
+    directory: Path, port: int, has_log: bool, *, damages_catalogs: bool = False
+) -> AsyncIterator[Target]:
     """The pages of the tables, their maps, the indexes and the sequences, or those that changed in the catalogs."""
     with run_standalone_postgres(directory, port, SERVER_PARAMETERS) as dsn:
         server, prefix = Database(directory, dsn), dsn.rpartition("/")[0]
@@ -157,12 +165,16 @@ async def open_postgres_pages(directory: Path, port: int, *, damages_catalogs: b
             await server.run_sql("CREATE DATABASE trial TEMPLATE source STRATEGY file_copy")
             if fault:
                 fault.write_page(await get_directory("trial"))
-            yield Database(directory, f"{prefix}/trial")
+            yield Database(directory, f"{prefix}/trial", has_log)
             await _end_deadlocked_backends(server)
             await server.run_sql("DROP DATABASE trial WITH (FORCE)")
 
         await server.run_sql("CREATE DATABASE source")
-        source, source_directory, versions = Database(directory, f"{prefix}/source"), await get_directory("source"), []
+        source, source_directory, versions = (
+            Database(directory, f"{prefix}/source", has_log),
+            await get_directory("source"),
+            [],
+        )
         for steps in (None, build_writes(0), build_writes(1)):
             if steps:
                 await write_steps(source, steps)

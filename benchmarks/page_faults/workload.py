@@ -1,17 +1,21 @@
 """The operations that fill a small ledger, the probes that read all of it, and the judgement of their answers."""
 
+import contextlib
 import functools
 import time
 from collections.abc import Sequence
 from random import Random
 from typing import Any, Literal
 
+from nobleflow.ledger.log.storage import LOG_CLUSTER_VERSION
+from nobleflow.ledger.metadata.version_rules import VERSION_SUBJECT, store_version
 from nobleflow.ledger.service.scans import Scanner
 from nobleflow.ledger.service.transactions import LocalWriter
+from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage.interface import ALL_SHARDS, LedgerStorage, StorageUnavailableError
 from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.identifiers import build_segment_id
-from tests.integration.ledger.support import build_reserve
+from tests.integration.ledger.support import Database, build_reserve
 
 ACCOUNT_COUNT = 90
 ATTEMPT_COUNT = 5
@@ -20,6 +24,14 @@ SEGMENT_ID = build_segment_id((1, 2, 3), time.time(), Random(1))
 Step = Sequence[Any]
 """The operations of one transaction, or one scan."""
 Outcome = Literal["no effect", "repaired", "error", "wrong answer"]
+
+
+async def create_ledger(database: Database) -> None:
+    """Store the cluster version that allows the log, as a service does in a new ledger."""
+    with contextlib.closing(database.create_storage()) as storage:
+        await storage.open()
+        keys = StateKeys(fence_subjects={VERSION_SUBJECT})
+        await storage.run_transaction(keys, functools.partial(store_version, version=LOG_CLUSTER_VERSION))
 
 
 @functools.cache

@@ -27,10 +27,11 @@ from nobleflow.cli.common import (
 from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.ledger.client import LEDGER_SERVICE
+from nobleflow.ledger.log.storage import LogStorage
 from nobleflow.ledger.service.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
 from nobleflow.ledger.service.server import serve_ledger
 from nobleflow.ledger.service.writer_process import WriterProcess, start_writer_processes
-from nobleflow.ledger.storage.interface import LedgerStorage
+from nobleflow.ledger.storage.interface import TableStorage
 from nobleflow.ledger.storage.postgres import PostgresStorage
 from nobleflow.ledger.storage.sqlite import SqliteStorage
 from nobleflow.network.accepted_files import AcceptedFiles
@@ -73,6 +74,9 @@ def run_service(
     port: Annotated[int, typer.Option(min=1, max=65535, help="The port to listen on.")] = 8430,
     retention_days: RetentionDaysOption = DEFAULT_RETENTION_DAYS,
     export_dir: ExportDirOption = None,
+    switch_to_log: Annotated[
+        bool, typer.Option(envvar="NOBLEFLOW_SWITCH_TO_LOG", help="Store the ledger as a log. It cannot be undone.")
+    ] = False,
     tls_cert_file: TlsCertFileOption = None,
     tls_key_file: TlsKeyFileOption = None,
     tls_ca_file: TlsCaFileOption = None,
@@ -82,7 +86,7 @@ def run_service(
     node_data_dir: Annotated[Path | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
-    storage: LedgerStorage
+    storage: TableStorage
     if dsn and not data_dir:
         storage = PostgresStorage(dsn)
     elif data_dir and not dsn:
@@ -101,7 +105,9 @@ def run_service(
 
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
         service_task = asyncio.create_task(
-            serve_ledger(storage, address, options, retention, writers, activity_descriptor)
+            serve_ledger(
+                LogStorage(storage, starts_log=switch_to_log), address, options, retention, writers, activity_descriptor
+            )
         )
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, service_task.cancel)

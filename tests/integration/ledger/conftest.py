@@ -1,8 +1,9 @@
-"""Runs each test that uses `database` or `ledger` on both storage adapters."""
+"""Runs each test that uses `database` or `ledger` on both databases, with tables and with the log."""
 
 import contextlib
 import uuid
 from collections.abc import AsyncIterator, Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -32,9 +33,11 @@ async def postgres_database(superuser_dsn: str, tmp_path: Path) -> AsyncIterator
     await server.run_sql(f"DROP DATABASE {name} WITH (FORCE)")
 
 
-@pytest.fixture(params=["sqlite", "postgres"])
+@pytest.fixture(params=["sqlite", "postgres", "sqlite-log", "postgres-log"])
 def database(request: pytest.FixtureRequest, tmp_path: Path) -> Database:
-    return request.getfixturevalue("postgres_database") if request.param == "postgres" else Database(tmp_path)
+    dialect, _, storage_format = request.param.partition("-")
+    database = request.getfixturevalue("postgres_database") if dialect == "postgres" else Database(tmp_path)
+    return replace(database, has_log=storage_format == "log")
 
 
 @pytest.fixture

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import itertools
+import re
 import sqlite3
 import time
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -14,6 +15,7 @@ from typing import Any
 import asyncpg
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
+from nobleflow.ledger.log.storage import LogStorage
 from nobleflow.ledger.service.retention import RetentionPolicy
 from nobleflow.ledger.service.server import serve_ledger
 from nobleflow.ledger.storage.interface import LedgerStorage, read_migrations
@@ -25,6 +27,7 @@ from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import Operation, Reserve, ResultT
 from nobleflow.protocol.versions import SUPPORTED_VERSIONS, ClusterVersion
+from tests.integration.ledger.page_rows import change_page_rows
 
 LINK_OPTIONS = LinkOptions(
     LEDGER_SERVICE, generate_secrets(), cluster_version=ClusterVersion(SUPPORTED_VERSIONS.newest)
@@ -41,9 +44,11 @@ class Database:
 
     directory: Path
     dsn: str | None = None
+    has_log: bool = False
 
     def create_storage(self) -> LedgerStorage:
-        return PostgresStorage(self.dsn) if self.dsn else SqliteStorage(self.directory)
+        tables = PostgresStorage(self.dsn) if self.dsn else SqliteStorage(self.directory)
+        return LogStorage(tables) if self.has_log else tables
 
     async def run_sql(self, sql: str) -> list[tuple[Any, ...]]:
         if self.dsn is None:
@@ -57,7 +62,11 @@ class Database:
 
     async def change_rows(self, sql: str) -> None:
         """Run `sql` on both copies, as a defect of the service would."""
-        if self.dsn is None:
+        if self.has_log and re.search(r"\b(wallets|receipts|earnings)\b", sql):
+            with contextlib.closing(LogStorage(replace(self, has_log=False).create_storage())) as log:
+                await log.open()
+                await change_page_rows(log, sql)
+        elif self.dsn is None:
             for name in FILE_NAMES:
                 with contextlib.closing(sqlite3.connect(self.directory / name)) as connection, connection:
                     connection.execute(sql)

@@ -162,6 +162,7 @@ async def test_restored_backup_balances_and_remembers_its_receipts(ledger, datab
         restored.directory.mkdir()
         await database.run_sql(f"VACUUM INTO '{restored.directory / DATABASE_FILE_NAME}'")
 
+    restored.has_log = database.has_log
     async with run_ledger(restored.create_storage(), allocate_port()) as client:
         assert await client.execute(Audit()) == expected
         assert (await client.execute(build_reserve(idempotency_key="k"))).earlier_receipt == settled.receipt

@@ -67,8 +67,9 @@ async def ledger(server, allocate_port):
 
 
 @pytest.mark.parametrize(("target", "sample_size"), [("postgres", 6), ("pg_xact", 1), ("sqlite", 6), ("sqlite-wal", 3)])
-async def test_sample_of_page_faults_gives_no_wrong_answer(tmp_path, allocate_port, target, sample_size):
-    trials = [trial async for trial in run_trials(target, tmp_path, allocate_port(), sample_size)]
+@pytest.mark.parametrize("has_log", [False, True], ids=["tables", "log"])
+async def test_sample_of_page_faults_gives_no_wrong_answer(tmp_path, allocate_port, target, sample_size, has_log):
+    trials = [trial async for trial in run_trials(target, tmp_path, allocate_port(), sample_size, has_log=has_log)]
 
     assert [trial for trial in trials if trial.outcome == "wrong answer"] == []
     assert ("error" if target == "pg_xact" else "repaired") in {trial.outcome for trial in trials}

@@ -13,25 +13,13 @@ from nobleflow.ledger.service.retention import delete_expired_partitions
 from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.protocol.ledger import (
     Audit,
-    CreateWallets,
     GetReceipts,
-    GetWallets,
-    KeylessAttempt,
     ListReceipts,
     RecordRetry,
-    Refund,
-    RefundReceipt,
-    RefundUndelivered,
     Settle,
-    WithdrawReservation,
 )
+from tests.integration.ledger.refund_histories import build_attempt, generate_refund_operations
 from tests.integration.ledger.support import build_reserve, run_ledger
-
-_attempt_numbers = itertools.count()
-
-
-def build_attempt(index, age_seconds=0, digest=b"d" * 16):
-    return KeylessAttempt(digest, index, f"attempt{next(_attempt_numbers)}", int(time.time() - age_seconds))
 
 
 async def settle_attempt(ledger, index, charge, age_seconds=0, **settle_fields):
@@ -57,35 +45,6 @@ async def test_largest_earlier_charge_is_refunded_once_in_any_order(ledger):
     assert not (await ledger.execute(Audit())).violations
 
 
-def generate_operations(random, operation_count):
-    """The wallet `b` exhausts its budget."""
-    operations, reserves = [CreateWallets(["a"], 10**7), CreateWallets(["b"], 10**5)], [build_reserve()]
-    while len(operations) < operation_count:
-        wallet_id, earlier = random.choice("ab"), random.choice(reserves[-8:])
-        age_seconds = random.randrange(5000)
-        digest = bytes([random.randrange(2)]) * 16
-        attempt = build_attempt(random.choice([0, 0, 0, 1, 2]), age_seconds, digest)
-        fields = {"created_at": attempt.received_at, "keyless_attempt": attempt}
-        reserve = build_reserve(500, wallet_id=wallet_id, age_seconds=age_seconds, **fields)
-        settle = Settle(earlier.receipt, random.randrange(500), None, 0, is_undelivered=random.random() < 0.1)
-        weighted_operations = [
-            (30, reserve),
-            (40, settle),
-            (5, RecordRetry(wallet_id, build_attempt(random.randint(1, 2), age_seconds, digest))),
-            (4, RefundUndelivered(earlier.receipt, earlier.wallet_id)),
-            (3, RefundReceipt(earlier.wallet_id, earlier.receipt)),
-            (2, WithdrawReservation(earlier.receipt, earlier.wallet_id)),
-            (1, Refund(wallet_id, f"refund-{random.randrange(5)}", 500)),
-            (10, random.choice(operations)),
-            (10, GetWallets(["a", "b"])),
-            (10, GetReceipts([random.choice(reserves).receipt, earlier.receipt])),
-        ]
-        weights, choices = zip(*weighted_operations, strict=True)
-        operations += random.choices(choices, weights)
-        reserves += [reserve] * (operations[-1] is reserve)
-    return operations
-
-
 @pytest.mark.parametrize("max_group_rows", [4, 256])
 async def test_any_batching_gives_the_refunds_of_a_complete_in_memory_ledger(
     database, allocate_port, monkeypatch, max_group_rows
@@ -93,7 +52,7 @@ async def test_any_batching_gives_the_refunds_of_a_complete_in_memory_ledger(
     for module in "wallets.refund_rules", "storage.sqlite", "storage.postgres_statements":
         monkeypatch.setattr(f"nobleflow.ledger.{module}.MAX_GROUP_ROWS", max_group_rows)
     random, complete_state, storage = Random(0), LedgerState(), database.create_storage()
-    operations = generate_operations(random, 1500)
+    operations = generate_refund_operations(random, 1500)
     await storage.open()
 
     def copy_running_time(state):
@@ -147,7 +106,7 @@ async def test_retention_exports_the_refunds_and_deletes_only_old_retries(ledger
     ("sql", "expected_text"),
     [
         ("UPDATE transfers SET transfer_id = '{other}:undelivered' WHERE kind = 'receipt_refund'", "exceeds charged=5"),
-        ("UPDATE fences SET next_attempt = 19", "exceed the budget"),
+        ("UPDATE fences SET next_attempt = 19 WHERE subject = 'refund_budget:alice'", "exceed the budget"),
     ],
 )
 async def test_audit_reports_a_refund_that_exceeds_its_charge_or_the_budget(ledger, database, sql, expected_text):

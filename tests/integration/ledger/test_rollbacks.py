@@ -1,5 +1,7 @@
 """A client reports the loss of any change that it has seen, whatever the restored ledger has committed since."""
 
+from dataclasses import replace
+
 import pytest
 
 from nobleflow.protocol.ledger import Deposit, GetWallets, Refund, SetConcurrencyLimit, Settle, WithdrawEarnings
@@ -24,7 +26,7 @@ async def test_lost_change_is_reported(database, allocate_port, operation, expec
             await client.create_wallets(["alice"], 100)
             await client.execute(reserve)
             await client.execute(Settle(reserve.receipt, 8, "worker", 8))
-            backup = await copy_database(database)
+            backup = replace(await copy_database(database), has_log=database.has_log)
             await client.execute(operation)
         async with run_ledger(backup.create_storage(), allocate_port()) as other_client:
             for index in range(5):

@@ -5,6 +5,7 @@ import zlib
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
+from nobleflow.ledger.log.storage import get_log
 from nobleflow.ledger.service.transactions import LocalWriter
 from nobleflow.ledger.service.writer_process import WriterProcess
 from nobleflow.ledger.state import Totals
@@ -33,6 +34,7 @@ MIN_OPERATIONS_PER_TRANSACTION = 128
 
 class BatchWriter:
     def __init__(self, storage: LedgerStorage, writer_processes: Sequence[WriterProcess] = ()) -> None:
+        self._storage = storage
         self._local_writer = LocalWriter(storage)
         self._writer_processes = writer_processes
         self.totals = Totals()
@@ -52,7 +54,7 @@ class BatchWriter:
         if all(type(operation) is GetCommitCounts for operation in operations):
             return await self._commit_transaction(self._local_writer, operations, ())
         transaction_count = min(len(self._writer_processes) + 1, len(operations) // MIN_OPERATIONS_PER_TRANSACTION)
-        if transaction_count < 2:
+        if transaction_count < 2 or get_log(self._storage):
             return await self._commit_transaction(self._local_writer, operations, ALL_SHARDS)
         operation_shards = [_select_shard(index, operation) for index, operation in enumerate(operations)]
         queues: dict[int | None, list[TransactionOperation]] = {shard: [] for shard in (None, *ALL_SHARDS)}

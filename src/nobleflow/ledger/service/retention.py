@@ -15,10 +15,14 @@ import zlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
 
+from nobleflow.ledger.log.archive import clear_partition, count_page_receipts
+from nobleflow.ledger.log.reports import list_receipt_pages, scan_records
+from nobleflow.ledger.log.storage import get_log
 from nobleflow.ledger.service.scans import describe_receipts
 from nobleflow.ledger.state import (
     PARTITION_SECONDS,
@@ -127,33 +131,50 @@ async def _delete_partition(storage: LedgerStorage, partition_time: int, export_
     )
     if not partition_rows:
         return  # Another service deleted it.
+    ((is_exported,),) = partition_rows
+    if log := get_log(storage):
+        counts, has_cleared_page = await count_page_receipts(log, partition_time)
+        open_count, settled_count = open_count + counts["reserved"], settled_count + counts["settled"]
+        is_exported = is_exported or has_cleared_page
     hour = f"{datetime.fromtimestamp(partition_time, UTC):%Y-%m-%dT%H}"
     if open_count:
         logger.warning("expired partition has open reservations", extra={"hour": hour, "open_count": open_count})
         return
-    ((is_exported,),) = partition_rows
     if settled_count and not is_exported:
-        pages = _read_settled_receipts(storage, partition_time, settled_count)
+        pages = _encode_settled_receipts(storage, partition_time, settled_count)
         await _write_export(export_directory / f"receipts-{hour}.jsonl.gz", pages)
+    if log:
+        await clear_partition(log, partition_time)
     await storage.delete_partition(partition_time)
     logger.info("partition exported and deleted", extra={"hour": hour, "receipt_count": settled_count})
 
 
-async def _read_settled_receipts(storage: LedgerStorage, partition_time: int, row_count: int) -> AsyncIterator[bytes]:
+async def _encode_settled_receipts(storage: LedgerStorage, partition_time: int, row_count: int) -> AsyncIterator[bytes]:
     """Yield pages of JSON lines that hold exactly `row_count` receipts."""
     encoder = msgspec.json.Encoder()
+    async for records in _read_settled_receipts(storage, partition_time):
+        yield encoder.encode_lines(map(msgspec.structs.asdict, await describe_receipts(storage, records)))
+        row_count -= len(records)
+        await asyncio.sleep(EXPORT_INTERVAL_SECONDS)
+    if row_count:
+        raise StorageUnavailableError(f"{partition_time=} was deleted with {row_count=} still to export")
+
+
+async def _read_settled_receipts(storage: LedgerStorage, partition_time: int) -> AsyncIterator[list[ReceiptRecord]]:
     after, end = get_partition_range(partition_time)
     sql = f"""SELECT {RECEIPT_COLUMNS} FROM all_receipts WHERE receipt > $1 AND receipt < $2 AND state = 'settled'
               ORDER BY receipt LIMIT {EXPORT_PAGE_ROWS}"""
-    while row_count:
-        (rows,) = await storage.read_snapshot(Query(sql, (after, end)))
-        if not rows:
-            raise StorageUnavailableError(f"{partition_time=} was deleted with {row_count=} still to export")
-        infos = await describe_receipts(storage, [ReceiptRecord(*row) for row in rows])
-        yield encoder.encode_lines(map(msgspec.structs.asdict, infos))
-        row_count -= len(rows)
+    while rows := (await storage.read_snapshot(Query(sql, (after, end))))[0]:
+        yield [ReceiptRecord(*row) for row in rows]
         after = rows[-1][0]
-        await asyncio.sleep(EXPORT_INTERVAL_SECONDS)
+    if log := get_log(storage):
+        records: list[ReceiptRecord] = []
+        async for page_records in scan_records(log, await list_receipt_pages(log, partition_time)):
+            records += sorted((row for row in page_records if row.state == "settled"), key=attrgetter("receipt"))
+            if len(records) >= EXPORT_PAGE_ROWS:
+                yield records
+                records = []
+        yield records
 
 
 async def _write_export(path: Path, pages: AsyncIterator[bytes]) -> None:

@@ -3,6 +3,9 @@
 import asyncio
 from collections.abc import Sequence
 
+from nobleflow.ledger.log import reports
+from nobleflow.ledger.log.audit import audit_log
+from nobleflow.ledger.log.storage import get_log
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
 from nobleflow.ledger.storage.interface import (
@@ -12,6 +15,7 @@ from nobleflow.ledger.storage.interface import (
     LedgerStorage,
     Query,
     Row,
+    StorageUnavailableError,
     build_filtered_query,
 )
 from nobleflow.ledger.wallets.audit import audit_ledger
@@ -49,19 +53,34 @@ class Scanner:
         timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts) else None
         try:
             async with asyncio.timeout(timeout_seconds), self._report_slots:
-                match operation:
-                    case ListReceipts():
-                        return await _list_receipts(self._storage, operation)
-                    case ListTransfers():
-                        return await _list_transfers(self._storage, operation)
-                    case ListWorkerAccounts():
-                        return await _list_worker_accounts(self._storage, operation)
-                    case ListSelfDealing():
-                        return await list_self_dealing(self._storage, operation)
-                    case Audit():
-                        return await self._find_unrepaired_damage() or await audit_ledger(self._storage)
+                if log := get_log(self._storage):
+                    await log.synchronize_cache()
+                result = await self._compute_result(operation)
+                if log:
+                    await log.synchronize_cache()  # The scan may have seen another service's unreplicated commits.
+                elif get_log(self._storage):
+                    raise StorageUnavailableError("the ledger has switched to the log during the scan")
+                return result
         except TimeoutError:
             return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
+
+    async def _compute_result(self, operation: ScanOperation) -> Result:
+        storage, log = self._storage, get_log(self._storage)
+        match operation:
+            case ListReceipts():
+                return await _list_receipts(storage, operation)
+            case ListTransfers():
+                return await _list_transfers(storage, operation)
+            case ListWorkerAccounts():
+                page = await _list_worker_accounts(storage, operation)
+                worker_ids = [account.worker_id for account in page.accounts]
+                return await reports.list_worker_accounts(log, operation, worker_ids) if log else page
+            case ListSelfDealing():
+                return await (
+                    reports.list_self_dealing(log, operation) if log else list_self_dealing(storage, operation)
+                )
+            case Audit():
+                return await self._find_unrepaired_damage() or await (audit_log(log) if log else audit_ledger(storage))
 
     async def _find_unrepaired_damage(self) -> OperationError | None:
         """New damage raises DamageError, so the client repeats its audit after the repair, but not without end."""
@@ -82,11 +101,15 @@ async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> Rec
     states = "'reserved'" if operation.only_open else "'reserved', 'settled'"
     selection = f"SELECT list_time, {RECEIPT_COLUMNS} FROM all_receipts WHERE state IN ({states})"
     filters: dict[str, object] = {"wallet_id =": operation.wallet_id, "worker_id =": operation.worker_id}
+    log, before_key = get_log(storage), None
     if operation.before:
         before = decode_receipt(operation.before)
         (rows,) = await storage.read_snapshot(Query("SELECT list_time FROM all_receipts WHERE receipt = $1", (before,)))
         before_time = rows[0][0] if rows else get_segment_time(before)
-        filters |= {"receipt <": get_time_bound(before_time + 1), "(list_time, receipt) <": (before_time, before)}
+        for record in await log.read_records([before]) if log else ():
+            before_time = reports.get_list_time(record)
+        before_key = before_time, before
+        filters |= {"receipt <": get_time_bound(before_time + 1), "(list_time, receipt) <": before_key}
 
     async def read_page(since: int, order: str) -> Sequence[Row]:
         period = {"receipt >=": get_time_bound(since - MAX_LIST_DELAY_SECONDS), "list_time >=": since}
@@ -97,8 +120,10 @@ async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> Rec
     rows = await read_page(operation.since, "receipt DESC")
     if len(rows) == operation.limit:
         rows = await read_page(min(row[0] for row in rows), "list_time DESC, receipt DESC")
-    rows = sorted(map(tuple, rows), reverse=True)
-    return ReceiptPage(await describe_receipts(storage, [ReceiptRecord(*row[1:]) for row in rows]))
+    entries = [(row[0], row[1], ReceiptRecord(*row[1:])) for row in map(tuple, rows)]
+    entries += await reports.list_page_receipts(log, operation, before_key) if log else ()
+    records = [record for _, _, record in sorted(entries, reverse=True)[: operation.limit]]
+    return ReceiptPage(await describe_receipts(storage, records))
 
 
 async def describe_receipts(storage: LedgerStorage, records: Sequence[ReceiptRecord]) -> list[ReceiptInfo]:

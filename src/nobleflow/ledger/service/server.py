@@ -1,6 +1,6 @@
 """The ledger service: merges the requests of all clients into one batch at a time.
 
-Nothing is cached across transactions, so a second service on the same database is slower but safe.
+Each transaction checks that what it has cached is current, so a second service on the same database is slower but safe.
 """
 
 import asyncio
@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from nobleflow.ledger.log.storage import LogStorage
 from nobleflow.ledger.metadata.version_rules import VERSION_SUBJECT, check_version, store_version
 from nobleflow.ledger.service.activity import ServiceActivity, report_activity
 from nobleflow.ledger.service.batch_writer import BatchWriter
@@ -248,6 +249,8 @@ class LedgerService:
         self._is_active = True
         self._has_been_active.set()
         functions = [partial(count_running_time, self._storage, self._write_lock)]
+        if isinstance(self._storage, LogStorage):
+            functions.append(partial(self._storage.maintain_log))
         if self._retention:
             functions.append(partial(enforce_retention, self._storage, self._retention, self._write_lock))
         try:
@@ -308,6 +311,7 @@ class LedgerService:
         except StorageUnavailableError as error:
             logger.warning("scan failed", extra={"operation": type(operation).__name__, "reason": str(error)})
             session.send_response(request_id, None)
+            self._has_work.set()  # Damage closes the storage, which only a batch notices.
 
 
 class _Session:

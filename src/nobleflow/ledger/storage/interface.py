@@ -2,16 +2,16 @@
 
 import asyncio
 import re
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from importlib import resources
 from itertools import takewhile
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from nobleflow.ledger.metadata.generation_rules import format_generation_subject
-from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Totals, Wallet, get_partition_range
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Steps, Totals, Wallet, get_partition_range
 from nobleflow.ledger.wallets.expiry_rules import KEY_RETENTION_SECONDS
-from nobleflow.ledger.wallets.refund_rows import EXPIRED_RETRY_CONDITION
+from nobleflow.ledger.wallets.refund_rows import EXPIRED_RETRY_CONDITION, add_dependent_rows, list_dependent_keys
 from nobleflow.protocol.versions import FIRST_VERSION
 
 OutcomeT = TypeVar("OutcomeT")
@@ -20,7 +20,6 @@ Row = Sequence[Any]
 ALL_SHARDS = range(8)
 """Transactions on different shards of the wallets do not conflict. The number is part of the schema."""
 
-TOTALS_COLUMNS = ", ".join(Totals.__struct_fields__)
 WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
 RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__)
 
@@ -52,6 +51,18 @@ ARCHIVE_STATEMENTS = (
        ON CONFLICT (worker_id) DO UPDATE SET paid = archived_earnings.paid + excluded.paid""",
 )
 """Carry the sums of a range of receipts forward. They run in the transaction that deletes the range."""
+
+
+LOAD_BATCH_COUNT = 32
+SELECT_LOG_HEAD = "SELECT sequence, digest FROM batches ORDER BY sequence DESC LIMIT 1"
+UPDATE_PAGE = "ON CONFLICT (name) DO UPDATE SET sequence = excluded.sequence, payload = excluded.payload"
+DELETE_BATCHES = """DELETE FROM batches WHERE sequence IN (
+    SELECT sequence FROM batches WHERE sequence < {} ORDER BY sequence LIMIT 4)"""
+"""The limit spreads the deletion over the following transactions."""
+HOURLY_PAGE_PREFIXES = b"l", b"r"
+"""Such a page's name continues with a time, and the page is deleted with that partition."""
+RENAME_TOTALS_COLUMN = "ALTER TABLE totals RENAME revocation_count TO revocation_sequence"
+"""Every transaction names this column. So after the switch to the log, no service can still use the tables."""
 
 
 class StorageUnavailableError(Exception):
@@ -95,10 +106,14 @@ class LedgerStorage(Protocol):
     """Every method may raise StorageUnavailableError. None returns data that a failover could still undo."""
 
     damage: DamageRecord
-    cluster_version: int
-    """The stored one, as of the last `open`."""
-    is_new: bool
-    """Whether `open` has created the ledger."""
+
+    @property
+    def cluster_version(self) -> int:
+        """The stored one, as of the last `open`."""
+
+    @property
+    def is_new(self) -> bool:
+        """Whether `open` has created the ledger."""
 
     async def open(self) -> None:
         """Connect, migrate and repair. Call it again after an error of `run_transaction`.
@@ -132,6 +147,52 @@ class LedgerStorage(Protocol):
         """Read both copies of every table and index. On a difference, close the storage and raise DamageError."""
 
     def close(self) -> None: ...
+
+
+class TableStorage(LedgerStorage, Protocol):
+    """A database, which can also hold the log."""
+
+    has_log: bool
+    """As of the last `open`, even if that found a standby."""
+
+    async def start_log(self) -> None:
+        """Create the log's tables, and set `has_log`. It does nothing if it would have to wait for a long query."""
+
+    async def commit_steps(
+        self, keys: StateKeys, steps: Callable[[LedgerState], Steps[OutcomeT]], shards: Sequence[int] = ALL_SHARDS
+    ) -> OutcomeT:
+        """As `run_transaction`. A later load may see a later commit, but then the transaction is repeated."""
+
+    async def read_steps(self, steps: Steps[None]) -> None:
+        """It also works on a standby. Each load has its own snapshot, whose commits a failover may still undo."""
+
+
+def apply_with_dependent_rows(
+    keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], state: LedgerState
+) -> Steps[OutcomeT]:
+    for dependent_keys in list_dependent_keys(keys, state):
+        add_dependent_rows(state, (yield dependent_keys))
+    return apply(state)
+
+
+async def run_steps(steps: Steps[OutcomeT], load_state: Callable[[StateKeys], Awaitable[LedgerState]]) -> OutcomeT:
+    try:
+        keys = next(steps)
+        while True:
+            keys = steps.send(await load_state(keys))
+    except StopIteration as stop:
+        outcome: OutcomeT = stop.value
+        return outcome
+
+
+def list_totals_columns(*, has_log: bool) -> list[str]:
+    columns = Totals.__struct_fields__
+    return ["revocation_sequence" if has_log and name == "revocation_count" else name for name in columns]
+
+
+def list_hourly_page_ranges(partition_time: int) -> list[tuple[bytes, bytes]]:
+    start, end = get_partition_range(partition_time)
+    return [(prefix + start, prefix + end) for prefix in HOURLY_PAGE_PREFIXES]
 
 
 def build_filtered_query(selection: str, filters: dict[str, object], order: str, limit: int | None = None) -> Query:

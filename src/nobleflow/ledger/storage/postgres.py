@@ -9,11 +9,12 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 
 import asyncpg
 
 from nobleflow.ledger.metadata.version_rules import SELECT_VERSION, check_version
-from nobleflow.ledger.state import LedgerState, StateKeys
+from nobleflow.ledger.state import LedgerState, StateKeys, Steps
 from nobleflow.ledger.storage.interface import (
     ALL_SHARDS,
     DamageError,
@@ -23,6 +24,8 @@ from nobleflow.ledger.storage.interface import (
     Row,
     StandbyError,
     StorageUnavailableError,
+    apply_with_dependent_rows,
+    run_steps,
 )
 from nobleflow.ledger.storage.postgres_commit_log import (
     OPEN_BLOCK_COUNT,
@@ -38,8 +41,13 @@ from nobleflow.ledger.storage.postgres_connections import (
     open_transaction,
     translate_errors,
 )
-from nobleflow.ledger.storage.postgres_migrations import apply_migrations, has_pending_migrations, has_schema
-from nobleflow.ledger.storage.postgres_mirror import MISMATCH_SQLSTATE, VERIFY_SHARED_PAGES, find_load_mismatch
+from nobleflow.ledger.storage.postgres_log import HAS_LOG, PAGE_TABLE_COUNT, START_LOG, format_page_suspects
+from nobleflow.ledger.storage.postgres_migrations import HAS_SCHEMA, apply_migrations, has_pending_migrations
+from nobleflow.ledger.storage.postgres_mirror import (
+    MISMATCH_SQLSTATE,
+    VERIFY_SHARED_PAGES,
+    find_load_mismatch,
+)
 from nobleflow.ledger.storage.postgres_partitions import (
     build_delete_partition_statement,
     build_store_partition_statement,
@@ -56,7 +64,6 @@ from nobleflow.ledger.storage.postgres_statements import (
     parse_snapshot,
 )
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
-from nobleflow.ledger.wallets.refund_rows import add_dependent_rows, list_dependent_keys
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.versions import FIRST_VERSION
 
@@ -76,6 +83,8 @@ _SELECTION_TABLES = {
     "fence_ranges": "fences",
     "retries": "fences",
     "refunds": "transfers",
+    "log_head": "batches",
+    "all_partitions": "partitions",
 }
 # Dropping a partition and rewriting a table are visible to older snapshots, so the locks must precede the snapshot.
 _BEGIN_SCAN = f"""BEGIN ISOLATION LEVEL REPEATABLE READ;
@@ -109,7 +118,7 @@ class PostgresStorage:
         """Storages with the same `writer_index` share rows of `earnings`, so their commits wait for each other."""
         self.damage = DamageRecord()
         self.cluster_version = FIRST_VERSION
-        self.is_new = False
+        self.is_new = self.has_log = False
         self._dsn = dsn
         self._writer_index = writer_index
         self._writer: asyncpg.Connection | None = None
@@ -129,13 +138,15 @@ class PostgresStorage:
                 self._writer, self._connected_at = await _connect_writer(self._dsn), time.monotonic()
             connection = self._writer
         async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
-            if await connection.fetchval("SELECT pg_is_in_recovery()"):
+            sql = f"SELECT pg_is_in_recovery(), {HAS_LOG}, {HAS_SCHEMA}"
+            is_standby, self.has_log, has_schema = await connection.fetchrow(sql)
+            if is_standby:
                 raise StandbyError("the database is a standby")
+            self.is_new |= not has_schema
         async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
             block_count = 0 if self._writer_index else OPEN_BLOCK_COUNT  # The service connects before its children.
             has_commit_log = await verify_commit_log(connection, self.damage.suspects, block_count)
         async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
-            self.is_new |= not await has_schema(connection)
             has_migrations = await has_pending_migrations(connection)
         # Unlike a transaction of the service, a migration or a repair may take long.
         async with self._handle_errors(None):
@@ -166,9 +177,12 @@ class PostgresStorage:
     async def run_transaction(
         self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
     ) -> OutcomeT:
-        connection = self._writer
-        if connection is None:
-            raise StorageUnavailableError("the database is closed")
+        return await self.commit_steps(keys, partial(apply_with_dependent_rows, keys, apply), shards)
+
+    async def commit_steps(
+        self, keys: StateKeys, steps: Callable[[LedgerState], Steps[OutcomeT]], shards: Sequence[int] = ALL_SHARDS
+    ) -> OutcomeT:
+        connection = self._get_writer()
         async with self._handle_errors(TRANSACTION_TIMEOUT_SECONDS):
             if self._has_too_many_tables:
                 await self._select_plan_mode(connection)
@@ -178,11 +192,22 @@ class PostgresStorage:
                 if keys.key_bindings and loaded_range != self._key_range:
                     continue
                 # These reads see later commits, but after one in `shards` the transaction is repeated.
-                for dependent_keys in list_dependent_keys(keys, snapshot.state):
-                    add_dependent_rows(snapshot.state, (await self._load_snapshot(connection, dependent_keys)).state)
-                outcome = apply(snapshot.state)
+                outcome = await run_steps(steps(snapshot.state), partial(self._load_state, connection))
                 if await _store_changes(connection, snapshot, shards, self._writer_index):
                     return outcome
+
+    async def read_steps(self, steps: Steps[None]) -> None:
+        async def load_state(keys: StateKeys) -> LedgerState:
+            async with self._handle_errors(TRANSACTION_TIMEOUT_SECONDS):
+                return await self._load_state(self._get_writer(), keys)
+
+        await run_steps(steps, load_state)
+
+    async def start_log(self) -> None:
+        connection = self._get_writer()
+        async with self._handle_errors(TRANSACTION_TIMEOUT_SECONDS):
+            await commit_statement(connection, Query(START_LOG))
+            self.has_log = await connection.fetchval(f"SELECT {HAS_LOG}")
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         async with self._acquire_scan_connection() as connection, open_transaction(connection, _BEGIN_SCAN):
@@ -198,7 +223,9 @@ class PostgresStorage:
 
     async def delete_partition(self, partition_time: int) -> None:
         async with self._acquire_scan_connection() as connection:
-            await execute_transaction(connection, build_delete_partition_statement(partition_time))
+            await execute_transaction(
+                connection, build_delete_partition_statement(partition_time, has_log=self.has_log)
+            )
 
     async def merge_partitions(self) -> None:
         async with self._open_maintenance_connection() as connection:
@@ -218,6 +245,14 @@ class PostgresStorage:
             if resource:
                 resource.terminate()
         self._writer = self._scan_pool = None
+
+    def _get_writer(self) -> asyncpg.Connection:
+        if self._writer is None:
+            raise StorageUnavailableError("the database is closed")
+        return self._writer
+
+    async def _load_state(self, connection: asyncpg.Connection, keys: StateKeys) -> LedgerState:
+        return (await self._load_snapshot(connection, keys)).state
 
     async def _load_snapshot(self, connection: asyncpg.Connection, keys: StateKeys) -> Snapshot:
         load_query = build_load_query(keys, self._key_range)
@@ -280,9 +315,14 @@ def _verify_load(arrays: asyncpg.Record) -> None:
         name, rows = mismatch
         if name in _RECEIPT_INDEXES:
             suspects = {get_table_name(row[_RECEIPT_INDEXES[name]]) for row in rows}
+        elif name in ("pages", "page_names"):
+            suspects = format_page_suspects(row[0] for row in rows)
         else:
             suspects = {_SELECTION_TABLES.get(name, name)}
         raise DamageError(f"the database is damaged: the two copies of tables={sorted(suspects)} differ", suspects)
+    for (table_count,) in arrays.get("page_table_count", ()):
+        if table_count != PAGE_TABLE_COUNT:
+            raise DamageError(f"the database is damaged: its catalog has {table_count=} for the pages")
 
 
 async def _store_changes(
@@ -303,5 +343,8 @@ async def _store_changes(
         if (error.sqlstate, error.table_name) == (MISMATCH_SQLSTATE, "receipts"):
             receipts = [*changes.new_receipts, *(record.receipt for record in changes.settled_receipts)]
             raise DamageError(f"the database is damaged: {error}", set(map(get_table_name, receipts))) from error
+        if (error.sqlstate, error.table_name) == (MISMATCH_SQLSTATE, "pages") and changes.log:
+            suspects = format_page_suspects(name for name, _, _ in changes.log.pages)
+            raise DamageError(f"the database is damaged: {error}", suspects) from error
         raise
     return True

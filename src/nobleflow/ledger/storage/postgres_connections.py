@@ -15,7 +15,7 @@ DAMAGE_ERRORS = (asyncpg.InternalServerError, asyncpg.PostgresIOError)
 LOCK_SCHEMA = f"SELECT pg_advisory_xact_lock({int.from_bytes(b'nobleflo')}); LOCK pg_namespace IN ACCESS SHARE MODE"
 """Held while the schema changes. Only a table's lock makes the session discard what it has cached of the catalogs."""
 
-_RELATION_IN_MESSAGE = re.compile(r'base/\d+/(\d+)|"(\w+)"')
+_RELATION_IN_MESSAGE = re.compile(r'base/\d+/(\d+)|"(\w+)"|(pg_toast_\d+)')
 
 
 @asynccontextmanager
@@ -35,7 +35,7 @@ async def translate_errors(timeout_seconds: float | None, close: Callable[[], No
 def _find_suspects(error: Exception) -> list[str] | None:
     """Return the names and file nodes of the relations that `error` mentions, or None if it is no sign of damage."""
     if isinstance(error, DAMAGE_ERRORS):
-        return [file_node or name for file_node, name in _RELATION_IN_MESSAGE.findall(str(error))] or [""]
+        return ["".join(groups) for groups in _RELATION_IN_MESSAGE.findall(str(error))] or [""]
     if isinstance(error, asyncpg.PostgresError) and error.sqlstate == MISMATCH_SQLSTATE:
         return [error.table_name or ""]
     if isinstance(error, asyncpg.UniqueViolationError) and error.constraint_name == "transfers_pkey":

@@ -13,6 +13,7 @@ MIRROR_SCHEMA_VERSION = 6
 """The first with two copies of every row."""
 COPY_STEP_PAGE_COUNT = 2048
 """16 MiB. Each step commits, so it holds few locks, the standbys keep up, and an interrupted migration continues."""
+HAS_SCHEMA = "to_regclass('schema_versions') IS NOT NULL"
 
 _LIST_PENDING_COPIES = """
     INSERT INTO mirror.pending_copies
@@ -39,10 +40,6 @@ _COPY_NEXT_PAGES = """DO $$ DECLARE step record; end_index bigint; BEGIN
 END $$"""
 
 logger = logging.getLogger(__name__)
-
-
-async def has_schema(connection: asyncpg.Connection) -> bool:
-    return bool(await connection.fetchval("SELECT to_regclass('schema_versions') IS NOT NULL"))
 
 
 async def has_pending_migrations(connection: asyncpg.Connection, cluster_version: int = FIRST_VERSION) -> bool:
@@ -91,6 +88,6 @@ async def _has_pending_copies(connection: asyncpg.Connection) -> bool:
 
 
 async def _read_schema_version(connection: asyncpg.Connection) -> int:
-    if not await has_schema(connection):
+    if not await connection.fetchval(f"SELECT {HAS_SCHEMA}"):
         return 0
     return int(await connection.fetchval("SELECT coalesce(max(version), 0) FROM schema_versions"))

@@ -18,7 +18,7 @@ MISMATCH_SQLSTATE = "NF001"
 VERIFY_SHARED_PAGES = "SELECT commit_log.verify_commits(0), mirror.verify_partitions()"
 """Checks what both copies depend on. See postgres_commit_log.py and the migration that adds the mirror."""
 
-_RELATION_NAMES = {
+_RELATION_NAMES = {"batches", "pages"} | {
     name
     for _, script in read_migrations("postgres", 0, SUPPORTED_VERSIONS.newest)
     for name in re.findall(r"(?:CREATE TABLE|CREATE VIEW|RENAME TO) (\w+) ?[(A;]", script)

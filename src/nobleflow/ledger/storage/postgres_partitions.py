@@ -12,7 +12,11 @@ from datetime import UTC, datetime
 import asyncpg
 
 from nobleflow.ledger.state import get_partition_range, get_partition_time, get_time_bound
-from nobleflow.ledger.storage.interface import ARCHIVE_STATEMENTS, build_delete_fences_statement
+from nobleflow.ledger.storage.interface import (
+    ARCHIVE_STATEMENTS,
+    build_delete_fences_statement,
+    list_hourly_page_ranges,
+)
 from nobleflow.ledger.storage.postgres_mirror import build_mirrored_write, repeat_in_mirror
 from nobleflow.protocol.identifiers import get_segment_time
 
@@ -61,7 +65,7 @@ def build_store_partition_statement(partition_time: int, written_at: int) -> str
     END $$; {build_mirrored_write([update])}"""
 
 
-def build_delete_partition_statement(partition_time: int) -> str:
+def build_delete_partition_statement(partition_time: int, *, has_log: bool) -> str:
     """A repeat finds no rows, and so changes nothing."""
     start, end = map(_quote_bytes, get_partition_range(partition_time))
     writes = _build_maintenance_writes(
@@ -69,6 +73,10 @@ def build_delete_partition_statement(partition_time: int) -> str:
         *ARCHIVE_STATEMENTS,
         "DELETE FROM merged_receipts WHERE receipt >= $1 AND receipt < $2",
         build_delete_fences_statement(partition_time),
+        *(
+            f"DELETE FROM pages WHERE name >= {_quote_bytes(low)} AND name < {_quote_bytes(high)}"
+            for low, high in (list_hourly_page_ranges(partition_time) if has_log else ())
+        ),
     )
     drop = repeat_in_mirror(build_drop_statement(partition_time))
     return f"{LOCK_TABLE_LAYOUT}; {writes.replace('$1', start).replace('$2', end)}; {drop}"

@@ -12,6 +12,9 @@ from msgspec.structs import astuple, replace
 from nobleflow.ledger.metadata.revocation_rules import get_reissue_range, load_reissues
 from nobleflow.ledger.state import (
     LedgerState,
+    LogHead,
+    LogKeys,
+    LogRows,
     ReceiptRecord,
     StateKeys,
     Totals,
@@ -22,11 +25,13 @@ from nobleflow.ledger.state import (
 )
 from nobleflow.ledger.storage.interface import (
     ADD_EARNINGS,
+    DELETE_BATCHES,
+    LOAD_BATCH_COUNT,
     RECEIPT_COLUMNS,
     RECENT_PARTITIONS,
-    TOTALS_COLUMNS,
     TRANSFER_COLUMNS,
     UPDATE_FENCE,
+    UPDATE_PAGE,
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     UPDATE_WITHDRAWALS,
@@ -34,7 +39,9 @@ from nobleflow.ledger.storage.interface import (
     WALLET_COLUMNS,
     Query,
     Row,
+    list_totals_columns,
 )
+from nobleflow.ledger.storage.postgres_log import COUNT_PAGE_TABLES
 from nobleflow.ledger.storage.postgres_mirror import build_mirrored_load, build_mirrored_write
 from nobleflow.ledger.wallets.refund_rows import (
     MAX_GROUP_ROWS,
@@ -83,11 +90,37 @@ def _select_receipts(parameters: _Parameters, start: bytes, end: bytes) -> str:
     ) AS stored WHERE receipt >= {low} AND receipt < {high}"""
 
 
+def _select_log_rows(parameters: _Parameters, keys: LogKeys) -> dict[str, str]:
+    selections = {"log_head": "SELECT ROW(sequence, digest) FROM batches ORDER BY sequence DESC LIMIT 1"}
+    selections["page_table_count"] = COUNT_PAGE_TABLES
+    if keys.page_names:
+        names = parameters.add_value(keys.page_names, "bytea[]")
+        selections["pages"] = f"""
+            SELECT ROW(found.*) FROM unnest({names}) AS key, LATERAL (
+                SELECT * FROM pages WHERE name = key LIMIT 1
+            ) AS found"""
+    if keys.name_ranges:
+        ranges = parameters.add_rows(keys.name_ranges, ("bytea", "bytea"))
+        selections["page_names"] = f"""
+            SELECT ROW(found.*) FROM {ranges} AS key (low, high), LATERAL (
+                SELECT name FROM pages WHERE name >= low AND name < high OFFSET 0
+            ) AS found"""
+    if keys.first_sequence is not None:
+        selections["batches"] = f"""
+            SELECT ROW(sequence, digest, payload) FROM batches
+            WHERE sequence >= {parameters.add_value(keys.first_sequence, "int8")}
+            ORDER BY sequence LIMIT {LOAD_BATCH_COUNT}"""
+    if keys.needs_partitions:
+        selections["all_partitions"] = "SELECT ROW(partition_time) FROM partitions"
+    return selections
+
+
 def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
     """Return a query for one row of arrays. It names only the tables that `keys` needs, since each has a fixed cost."""
     parameters = _Parameters()
+    totals_columns = ", ".join(list_totals_columns(has_log=keys.log is not None))
     selections = {
-        "totals": f"SELECT ROW(version, merged_before, {TOTALS_COLUMNS}) FROM totals ORDER BY shard",
+        "totals": f"SELECT ROW(version, merged_before, {totals_columns}) FROM totals ORDER BY shard",
         "partitions": f"SELECT ROW(partition_time, written_at) FROM {RECENT_PARTITIONS}",
     }
     receipt_selections = []
@@ -112,6 +145,8 @@ def build_load_query(keys: StateKeys, key_range: tuple[bytes, bytes]) -> Query:
         selections["receipts"] = f"SELECT ROW({RECEIPT_COLUMNS}) FROM loaded"
         wallet_ids += " || ARRAY(SELECT wallet_id FROM loaded)"
     selections["wallets"] = f"SELECT ROW({WALLET_COLUMNS}) FROM wallets WHERE wallet_id = ANY({wallet_ids})"
+    if keys.log:
+        selections |= _select_log_rows(parameters, keys.log)
     if keys.key_bindings:
         selections["key_bindings"] = f"""
             SELECT ROW(key.wallet_id, key.key_digest, receipt, request_hash)
@@ -205,6 +240,14 @@ def parse_snapshot(arrays: Mapping[str, Any]) -> Snapshot:
         partitions=dict(arrays["partitions"]),
         commit_counts=dict(arrays.get("writers", ())),
     )
+    if (heads := arrays.get("log_head")) is not None:
+        state.log = LogRows(
+            LogHead(*heads[0]) if heads else LogHead(),
+            {row[0]: row[1:] for row in arrays.get("pages", ())},
+            [name for (name,) in arrays.get("page_names", ())],
+            list(arrays.get("batches", ())),
+            [partition_time for (partition_time,) in arrays.get("all_partitions", ())],
+        )
     load_reissues(state, arrays.get("reissues", ()))
     load_retries(state, arrays.get("retries", ()))
     load_attempts(state, arrays.get("attempts", ()))
@@ -248,6 +291,10 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     add_insertion("fences", list(changes.fences.items()), UPDATE_FENCE)
     if changes.commit_marker:
         add_insertion("writers", [changes.commit_marker], UPDATE_WRITER)
+    if changes.log:
+        add_insertion("batches", [changes.log.batch])
+        add_insertion("pages", changes.log.pages, UPDATE_PAGE)
+        insertions.append(DELETE_BATCHES.format(parameters.add_value(changes.log.first_kept_sequence, "int8")))
     if changes.transfers:
         transfers = parameters.add_rows(changes.transfers, ("text", "text", "text", "int8"))
         insertions.append(f"INSERT INTO transfers ({TRANSFER_COLUMNS}) SELECT * FROM {transfers}")
@@ -255,13 +302,14 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     is_first_shard = f"(shard = {parameters.add_value(shards[0], 'int4')})::int4"
     deposited = parameters.add_value(totals.deposits - snapshot.totals.deposits, "int8")
     retained = parameters.add_value(totals.operator_revenue - snapshot.totals.operator_revenue, "int8")
+    _, _, revocation_column, _, _ = list_totals_columns(has_log=snapshot.state.log is not None)
     sql = f"""UPDATE totals SET
         version = CASE WHEN version = ({parameters.add_value(snapshot.versions, "int8[]")})[shard + 1]
                   AND merged_before <= {parameters.add_value(min(hourly_receipts, default=_MAX_BOUND), "bytea")}
                   THEN version + 1 END,
         deposits = deposits + {is_first_shard} * {deposited},
         operator_revenue = operator_revenue + {is_first_shard} * {retained},
-        revocation_count = {parameters.add_value(totals.revocation_count, "int8")},
+        {revocation_column} = {parameters.add_value(totals.revocation_count, "int8")},
         expired_before = {parameters.add_value(totals.expired_before, "int8")},
         running_seconds = {parameters.add_value(totals.running_seconds, "int8")}
         WHERE shard = ANY({parameters.add_value(shards, "int4[]")})"""

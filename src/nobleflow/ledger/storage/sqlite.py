@@ -14,8 +14,12 @@ from nobleflow.ledger.metadata.revocation_rules import get_reissue_range, load_r
 from nobleflow.ledger.metadata.version_rules import SELECT_VERSION, check_version
 from nobleflow.ledger.state import (
     LedgerState,
+    LogHead,
+    LogKeys,
+    LogRows,
     ReceiptRecord,
     StateKeys,
+    Steps,
     Totals,
     Wallet,
     Withdrawals,
@@ -26,11 +30,15 @@ from nobleflow.ledger.storage.interface import (
     ADD_EARNINGS,
     ALL_SHARDS,
     ARCHIVE_STATEMENTS,
+    DELETE_BATCHES,
+    LOAD_BATCH_COUNT,
     RECEIPT_COLUMNS,
     RECENT_PARTITIONS,
-    TOTALS_COLUMNS,
+    RENAME_TOTALS_COLUMN,
+    SELECT_LOG_HEAD,
     TRANSFER_COLUMNS,
     UPDATE_FENCE,
+    UPDATE_PAGE,
     UPDATE_RECEIPT,
     UPDATE_WALLET,
     UPDATE_WITHDRAWALS,
@@ -43,8 +51,12 @@ from nobleflow.ledger.storage.interface import (
     Query,
     Row,
     StorageUnavailableError,
+    apply_with_dependent_rows,
     build_delete_fences_statement,
+    list_hourly_page_ranges,
+    list_totals_columns,
     read_migrations,
+    run_steps,
 )
 from nobleflow.ledger.storage.sqlite_copies import is_damage, rebuild_copies
 from nobleflow.ledger.storage.sqlite_mirror import (
@@ -58,10 +70,8 @@ from nobleflow.ledger.storage.sqlite_mirror import (
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
 from nobleflow.ledger.wallets.refund_rows import (
     MAX_GROUP_ROWS,
-    add_dependent_rows,
     get_refund_range,
     get_retry_range,
-    list_dependent_keys,
     load_attempts,
     load_refunds,
     load_retries,
@@ -73,6 +83,12 @@ DATABASE_FILE_NAME = "ledger.sqlite3"
 FILE_NAMES = (DATABASE_FILE_NAME, "mirror.sqlite3")
 DELETE_CHUNK_ROWS = 500
 DELETE_INTERVAL_SECONDS = 0.02
+_CREATE_LOG = (
+    "CREATE TABLE batches (sequence INTEGER PRIMARY KEY, digest BLOB NOT NULL, payload BLOB NOT NULL) STRICT",
+    "CREATE TABLE pages (name BLOB PRIMARY KEY, sequence INTEGER NOT NULL, payload BLOB NOT NULL) STRICT",
+    RENAME_TOTALS_COLUMN,
+)
+_FIND_LOG = "SELECT 1 FROM sqlite_schema WHERE name = 'batches'"
 
 
 class SqliteStorage:
@@ -81,7 +97,7 @@ class SqliteStorage:
     def __init__(self, directory: Path) -> None:
         self.damage = DamageRecord()
         self.cluster_version = FIRST_VERSION
-        self.is_new = False
+        self.is_new = self.has_log = False
         self._directory = directory
         self._paths = [directory / name for name in FILE_NAMES]
         self._writer: MirroredWriter | None = None
@@ -92,6 +108,7 @@ class SqliteStorage:
         with self._open_transaction() as transaction:
             ((self.cluster_version,),) = transaction.read_rows(SELECT_VERSION)
             ((schema_version,),) = transaction.read_rows("PRAGMA user_version")
+            self.has_log = bool(transaction.read_rows(_FIND_LOG))
         check_version(self.cluster_version)
         if read_migrations("sqlite", schema_version, self.cluster_version):
             self.close()
@@ -115,18 +132,37 @@ class SqliteStorage:
     async def run_transaction(
         self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
     ) -> OutcomeT:
+        return await self.commit_steps(keys, partial(apply_with_dependent_rows, keys, apply))
+
+    async def commit_steps(
+        self, keys: StateKeys, steps: Callable[[LedgerState], Steps[OutcomeT]], shards: Sequence[int] = ALL_SHARDS
+    ) -> OutcomeT:
+        async def load_state(keys: StateKeys) -> LedgerState:
+            return _load_state(transaction, keys)  # It never suspends, so no other task sees the open transaction.
+
         with self._open_transaction() as transaction:
             state = _load_state(transaction, keys)
-            for dependent_keys in list_dependent_keys(keys, state):
-                add_dependent_rows(state, _load_state(transaction, dependent_keys))
             earlier_totals = astuple(state.totals)
-            outcome = apply(state)
+            outcome = await run_steps(steps(state), load_state)
             if astuple(state.totals) != earlier_totals:
-                transaction.write_rows(
-                    f"UPDATE totals SET ({TOTALS_COLUMNS}) = (?, ?, ?, ?, ?)", [astuple(state.totals)]
-                )
+                sql = f"UPDATE totals SET ({_format_totals_columns(keys)}) = (?, ?, ?, ?, ?)"
+                transaction.write_rows(sql, [astuple(state.totals)])
             _store_changes(transaction, state)
         return outcome
+
+    async def read_steps(self, steps: Steps[None]) -> None:
+        async def load_state(keys: StateKeys) -> LedgerState:
+            await asyncio.sleep(0)
+            with self._open_transaction() as transaction:
+                return _load_state(transaction, keys)
+
+        await run_steps(steps, load_state)
+
+    async def start_log(self) -> None:
+        with self._open_transaction() as transaction:
+            for sql in () if transaction.read_rows(_FIND_LOG) else _CREATE_LOG:
+                transaction.write_rows(sql)
+        await self.open()
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         queries = tuple(Query(_convert_placeholders(sql), parameters) for sql, parameters in queries)
@@ -172,6 +208,9 @@ class SqliteStorage:
             for sql in (*ARCHIVE_STATEMENTS, "DELETE FROM receipts WHERE receipt >= $1 AND receipt < $2"):
                 transaction.write_rows(_convert_placeholders(sql), [(start, next_chunk[0][0] if next_chunk else end)])
             transaction.write_rows(build_delete_fences_statement(partition_time))
+            if self.has_log and not next_chunk:
+                sql = "DELETE FROM pages WHERE name >= ? AND name < ?"
+                transaction.write_rows(sql, list_hourly_page_ranges(partition_time))
             action = "UPDATE partitions SET is_exported = 1" if next_chunk else "DELETE FROM partitions"
             transaction.write_rows(f"{action} WHERE partition_time = ?", [(partition_time,)])
         return not next_chunk
@@ -214,12 +253,32 @@ def _convert_placeholders(sql: str) -> str:
     return sql.replace("$", "?")
 
 
+def _format_totals_columns(keys: StateKeys) -> str:
+    return ", ".join(list_totals_columns(has_log=keys.log is not None))
+
+
+def _load_log_rows(transaction: MirroredTransaction, keys: LogKeys) -> LogRows:
+    read_rows = transaction.read_rows
+    pages = (row for name in keys.page_names for row in read_rows("SELECT * FROM pages WHERE name = ?", (name,)))
+    name_sql = "SELECT name FROM pages WHERE name >= ? AND name < ?"
+    batch_sql = f"SELECT * FROM batches WHERE sequence >= ? ORDER BY sequence LIMIT {LOAD_BATCH_COUNT}"
+    batches = read_rows(batch_sql, (keys.first_sequence,)) if keys.first_sequence is not None else ()
+    return LogRows(
+        next((LogHead(*row) for row in read_rows(SELECT_LOG_HEAD)), LogHead()),
+        {name: (sequence, payload) for name, sequence, payload in pages},
+        [name for bounds in keys.name_ranges for (name,) in read_rows(name_sql, bounds)],
+        [(sequence, digest, payload) for sequence, digest, payload in batches],
+        [row[0] for row in read_rows("SELECT partition_time FROM partitions")] if keys.needs_partitions else [],
+    )
+
+
 def _load_state(transaction: MirroredTransaction, keys: StateKeys) -> LedgerState:
     def find_rows(sql: str, parameter_rows: Iterable[Row]) -> Iterator[Row]:
         for parameters in parameter_rows:
             yield from transaction.read_rows(sql, parameters)
 
-    state = LedgerState(Totals(*transaction.read_rows(f"SELECT {TOTALS_COLUMNS} FROM totals")[0]))
+    state = LedgerState(Totals(*transaction.read_rows(f"SELECT {_format_totals_columns(keys)} FROM totals")[0]))
+    state.log = _load_log_rows(transaction, keys.log) if keys.log else None
     receipt_rows = list(find_rows(f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt = ?", zip(keys.receipts)))
     receipt_rows += find_rows(
         f"SELECT {RECEIPT_COLUMNS} FROM receipts WHERE receipt >= ? AND receipt < ? AND state = 'reserved'",
@@ -297,3 +356,7 @@ def _store_changes(transaction: MirroredTransaction, state: LedgerState) -> None
     insert_rows("fences", list(changes.fences.items()), UPDATE_FENCE)
     if changes.commit_marker:
         insert_rows("writers", [changes.commit_marker], UPDATE_WRITER)
+    if changes.log:
+        insert_rows("batches", [changes.log.batch])
+        insert_rows("pages", changes.log.pages, UPDATE_PAGE)
+        transaction.write_rows(DELETE_BATCHES.format("?"), [(changes.log.first_kept_sequence,)])

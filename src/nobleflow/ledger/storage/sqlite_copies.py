@@ -192,9 +192,13 @@ def _overwrite_copy(source: sqlite3.Connection, path: Path) -> None:
         source.backup(target)
 
 
+def compute_schema_digest(connection: sqlite3.Connection) -> int:
+    return sum(hash_values(*row) for row in connection.execute(_LIST_DEFINITIONS))
+
+
 def _compute_digest(connection: sqlite3.Connection, commit_count: int) -> int:
     digest = hash_values(commit_count) + hash_values("user_version", read_schema_version(connection))
-    digest += sum(hash_values(*row) for row in connection.execute(_LIST_DEFINITIONS))
+    digest += compute_schema_digest(connection)
     for table in list_tables(connection):
         digest += sum(hash_values(table, *row) for row in connection.execute(f"SELECT * FROM {table}"))
     return digest % DIGEST_MODULUS

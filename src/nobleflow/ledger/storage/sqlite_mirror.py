@@ -17,6 +17,7 @@ import msgspec
 from nobleflow.ledger.storage.interface import DamageError, Query, Row, read_migrations
 from nobleflow.ledger.storage.sqlite_copies import (
     DIGEST_MODULUS,
+    compute_schema_digest,
     connect_copy,
     hash_values,
     inspect_copy,
@@ -43,6 +44,10 @@ class _Copy:
         self.digest_change = 0
         connection.create_function("add_row", -1, self._add_row)
         connection.executescript("PRAGMA temp_store = MEMORY; PRAGMA recursive_triggers = ON")
+        self.create_triggers()
+
+    def create_triggers(self) -> None:
+        connection = self.connection
         for table in list_tables(connection):
             columns = [row[1] for row in connection.execute(f"PRAGMA table_info({table})")]
             add, remove = (
@@ -50,11 +55,20 @@ class _Copy:
                 for sign, row in ((1, "new"), (-1, "old"))
             )
             for event, body in (("INSERT", add), ("UPDATE", add + remove), ("DELETE", remove)):
-                connection.execute(f"CREATE TEMP TRIGGER {event}_{table} AFTER {event} ON {table} BEGIN {body} END")
+                definition = f"{event}_{table} AFTER {event} ON {table} BEGIN {body} END"
+                connection.execute(f"CREATE TEMP TRIGGER IF NOT EXISTS {definition}")
 
     def begin_transaction(self) -> None:
         self.connection.execute("BEGIN IMMEDIATE")
         self.digest_change = 0
+
+    def write_rows(self, sql: str, parameter_rows: Sequence[Row]) -> None:
+        if sql.startswith(("CREATE", "ALTER")):
+            self.digest_change -= compute_schema_digest(self.connection)
+            self.connection.execute(sql)
+            self.digest_change += compute_schema_digest(self.connection)
+        else:
+            self.connection.executemany(sql, parameter_rows)
 
     def compute_next_commit(self) -> tuple[int, int]:
         """Return the commit count and the digest that the open transaction leads to."""
@@ -72,8 +86,9 @@ class _Copy:
 
 
 class MirroredTransaction:
-    def __init__(self, connections: Sequence[sqlite3.Connection]) -> None:
-        self._own, self._other = connections
+    def __init__(self, copies: Sequence[_Copy]) -> None:
+        self._copies = copies
+        self._own, self._other = (copy.connection for copy in copies)
         self.statements: list[tuple[str, Sequence[Row]]] = []
         """The SQL of each write, and the parameters of each of its executions."""
 
@@ -84,12 +99,12 @@ class MirroredTransaction:
         return rows
 
     def write_rows(self, sql: str, parameter_rows: Sequence[Row] = ((),)) -> None:
-        """`sql` must be deterministic, so it may not read the clock."""
+        """`sql` must be deterministic, so it may not read the clock. After a schema change, close the writer."""
         self.statements.append((sql, parameter_rows))
         errors = []
-        for connection in (self._own, self._other):
+        for copy in self._copies:
             try:
-                connection.executemany(sql, parameter_rows)
+                copy.write_rows(sql, parameter_rows)
             except sqlite3.IntegrityError as error:
                 errors.append(error)
         if len(errors) == 1:
@@ -109,6 +124,8 @@ class MirroredWriter:
                 raise DamageError(f"the two files have the schemas {version=} and {other_version=}")
             self._copies = list(map(_Copy, connections))
             self._complete_last_commit()
+            for copy in self._copies:
+                copy.create_triggers()  # That commit may have created a table.
             verify_commit_count(self._directory, commit_count := _read_last_commit(connections[0])[0])
             for connection in connections:
                 # A killed process can leave a commit that was written but not synced. This write syncs it before any
@@ -128,7 +145,7 @@ class MirroredWriter:
             for copy in self._copies:
                 copy.begin_transaction()
             _verify_last_commits(own.connection, other.connection)
-            yield (transaction := MirroredTransaction((own.connection, other.connection)))
+            yield (transaction := MirroredTransaction(self._copies))
             if transaction.statements:
                 if (commit := own.compute_next_commit()) != other.compute_next_commit():
                     raise DamageError("the database is damaged: a write changed different rows in its two files")
@@ -144,7 +161,7 @@ class MirroredWriter:
             with other.connection, suppress(msgspec.DecodeError, TypeError):
                 other.begin_transaction()
                 for sql, parameter_rows in msgspec.msgpack.decode(statements):
-                    other.connection.executemany(sql, parameter_rows)
+                    other.write_rows(sql, parameter_rows)
                 if other.compute_next_commit() == commit:
                     other.store_commit(commit, b"")
                 other.connection.rollback()

@@ -1,8 +1,10 @@
 """Recomputes every stored balance from the transfers and the receipts, independently of the rules."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 
+from nobleflow.ledger.state import ReceiptRecord
 from nobleflow.ledger.storage.interface import LedgerStorage, Query, Row, build_filtered_query
 from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX
 from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
@@ -39,19 +41,28 @@ _WORKER_DIFFERENCES = f"""
     ) AS entries GROUP BY worker_id
     HAVING sum(earned) <> 0 OR sum(paid_out) <> 0 OR sum(clawed_back) <> 0
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+WITHDRAWAL_DIFFERENCES = f"""
+    SELECT worker_id, 0, sum(paid_out), sum(clawed_back) FROM (
+        SELECT worker_id, paid_out, clawed_back FROM withdrawals
+        UNION ALL SELECT account_id, -amount, 0 FROM transfers WHERE kind = 'payout'
+        UNION ALL SELECT account_id, 0, -amount FROM transfers WHERE kind = 'clawback'
+    ) AS entries GROUP BY worker_id HAVING sum(paid_out) <> 0 OR sum(clawed_back) <> 0
+    ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 _OVERDRAWN_WORKERS = f"""
     SELECT worker_id FROM withdrawals
     WHERE paid_out + clawed_back
           > (SELECT coalesce(sum(earned), 0) FROM earnings WHERE worker_id = withdrawals.worker_id)
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 # The id of an operator's refund is the receipt, and that of an automatic one is longer.
-_EXCEEDED_BUDGETS = f"""
-    SELECT wallet_id FROM wallets JOIN (
+EXCEEDED_BUDGETS = f"""
+    SELECT account_id FROM (
         SELECT account_id, sum(amount) AS refunded FROM transfers
         WHERE kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH} GROUP BY account_id
-    ) AS refunds ON account_id = wallet_id LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || wallet_id
-    WHERE refunded > {BUDGET_ALLOWANCE} + deposited / {DEPOSIT_TO_BUDGET_RATIO} OR refunded > coalesce(next_attempt, 0)
-    ORDER BY wallet_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
+    ) AS refunds LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || account_id
+    WHERE refunded > coalesce(next_attempt, 0) OR refunded > {BUDGET_ALLOWANCE} + (
+        SELECT coalesce(sum(amount), 0) FROM transfers WHERE account_id = refunds.account_id AND kind = 'deposit'
+    ) / {DEPOSIT_TO_BUDGET_RATIO}
+    ORDER BY account_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 _RECEIPT_REFUNDS = f"""
     SELECT substr(transfer_id, 1, {_RECEIPT_LENGTH}), account_id, sum(amount) FROM transfers
     WHERE kind = 'receipt_refund' AND transfer_id >= $1 GROUP BY 1, 2 ORDER BY 1, 2"""
@@ -67,24 +78,57 @@ _SUMS = """
          FROM all_receipts) AS counts"""
 
 
+@dataclass(slots=True)
+class AuditSums:
+    stored_deposits: int = 0
+    retained: int = 0
+    wallet_count: int = 0
+    balances: int = 0
+    reserved: int = 0
+    earned: int = 0
+    withdrawn: int = 0
+    open_count: int = 0
+    settled_count: int = 0
+    transferred: Counter[str] = field(default_factory=Counter, kw_only=True)
+    """By kind."""
+
+
 async def audit_ledger(storage: LedgerStorage) -> AuditReport:
-    queries = _WALLET_DIFFERENCES, _WORKER_DIFFERENCES, _OVERDRAWN_WORKERS, _EXCEEDED_BUDGETS, _TRANSFER_SUMS, _SUMS
+    queries = _WALLET_DIFFERENCES, _WORKER_DIFFERENCES, _OVERDRAWN_WORKERS, EXCEEDED_BUDGETS, _TRANSFER_SUMS, _SUMS
     wallet_rows, worker_rows, overdrawn_rows, budget_rows, transfer_rows, (sums,) = await storage.read_snapshot(
         *map(Query, queries)
     )
-    stored_deposits, retained, wallet_count, balances, reserved, earned, withdrawn, open_count, settled_count = (
-        int(value or 0) for value in sums
-    )
     transferred = Counter({kind: int(amount) for kind, amount in transfer_rows})
+    return build_report(
+        AuditSums(*(int(value or 0) for value in sums), transferred=transferred),
+        wallet_rows=wallet_rows,
+        worker_rows=worker_rows,
+        overdrawn_worker_ids=[worker_id for (worker_id,) in overdrawn_rows],
+        budget_rows=budget_rows,
+        refund_violations=await list_excess_refunds(storage),
+    )
+
+
+def build_report(
+    sums: AuditSums,
+    *,
+    wallet_rows: Sequence[Row],
+    worker_rows: Sequence[Row],
+    overdrawn_worker_ids: Sequence[str],
+    budget_rows: Sequence[Row],
+    refund_violations: Sequence[str],
+) -> AuditReport:
+    stored_deposits, balances, transferred = sums.stored_deposits, sums.balances, sums.transferred
     deposits, refunds, payouts = transferred["deposit"], transferred["refund"], transferred["payout"]
-    earnings = earned - withdrawn
-    revenue = retained + transferred["clawback"] - transferred["receipt_refund"]
+    earnings = sums.earned - sums.withdrawn
+    revenue = sums.retained + transferred["clawback"] - transferred["receipt_refund"]
 
     violations = _describe_differences("wallet_id", ("deposited", "balance", "reserved", "open_count"), wallet_rows)
     violations += _describe_differences("worker_id", ("earned", "paid_out", "clawed_back"), worker_rows)
-    violations += [f"worker_id={worker_id}: more was withdrawn than earned" for (worker_id,) in overdrawn_rows]
+    for worker_id in overdrawn_worker_ids[:MAX_REPORTED_ACCOUNTS]:
+        violations.append(f"worker_id={worker_id}: more was withdrawn than earned")
     violations += [f"wallet_id={wallet_id}: the automatic refunds exceed the budget" for (wallet_id,) in budget_rows]
-    violations += (await _list_excess_refunds(storage))[:MAX_REPORTED_ACCOUNTS]
+    violations += refund_violations[:MAX_REPORTED_ACCOUNTS]
     if stored_deposits != deposits:
         violations.append(f"{stored_deposits=} differs from the sum of {deposits=}")
     if deposits != balances + earnings + revenue + refunds + payouts:
@@ -92,19 +136,21 @@ async def audit_ledger(storage: LedgerStorage) -> AuditReport:
     return AuditReport(
         deposits=deposits,
         balances=balances,
-        reserved=reserved,
+        reserved=sums.reserved,
         worker_earnings=earnings,
         operator_revenue=revenue,
-        wallet_count=wallet_count,
-        open_receipt_count=open_count,
-        settled_receipt_count=settled_count,
+        wallet_count=sums.wallet_count,
+        open_receipt_count=sums.open_count,
+        settled_receipt_count=sums.settled_count,
         violations=violations,
         refunds=refunds,
         payouts=payouts,
     )
 
 
-async def _list_excess_refunds(storage: LedgerStorage) -> list[str]:
+async def list_excess_refunds(
+    storage: LedgerStorage, read_page_records: Callable[[Iterable[bytes]], Awaitable[list[ReceiptRecord]]] | None = None
+) -> list[str]:
     """Compare each retained receipt's refunds with its charge. A charge never changes, so a later snapshot will do."""
     (((expired_before,),),) = await storage.read_snapshot(Query(_EXPIRY_TIME))
     first_receipt = encode_receipt(min(expired_before, MAX_UNIX_SECONDS).to_bytes(4).ljust(35, b"\0"))
@@ -115,8 +161,10 @@ async def _list_excess_refunds(storage: LedgerStorage) -> list[str]:
         refunds = {(decode_receipt(row[0]), row[1]): int(row[2]) for row in page_rows}
         selection = "SELECT receipt, wallet_id, charged FROM all_receipts WHERE true"
         query = build_filtered_query(selection, {"receipt IN": tuple(receipt for receipt, _ in refunds)}, "receipt")
+        records = await read_page_records(receipt for receipt, _ in refunds) if read_page_records else []
         receipt_rows, ((expired_before,),) = await storage.read_snapshot(query, Query(_EXPIRY_TIME))
         charges = {(receipt, wallet_id): charged for receipt, wallet_id, charged in receipt_rows}
+        charges |= {(record.receipt, record.wallet_id): record.charged for record in records}
         for (receipt, wallet_id), refunded in refunds.items():
             charged = charges.get((receipt, wallet_id), 0)
             if refunded > charged and get_segment_time(receipt) >= expired_before:
@@ -127,7 +175,7 @@ async def _list_excess_refunds(storage: LedgerStorage) -> list[str]:
 def _describe_differences(id_name: str, column_names: Sequence[str], rows: Sequence[Row]) -> list[str]:
     return [
         f"{id_name}={account_id}: {name} differs by {int(difference):+} from its transfers and receipts"
-        for account_id, *differences in rows
+        for account_id, *differences in rows[:MAX_REPORTED_ACCOUNTS]
         for name, difference in zip(column_names, differences, strict=True)
         if difference
     ]

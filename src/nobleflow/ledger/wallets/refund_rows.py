@@ -4,9 +4,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import starmap
 from typing import Any
 
-from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord, StateKeys
+from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord, StateKeys, decode_receipt
 from nobleflow.ledger.wallets.expiry_rules import RUNNING_TIME_STEP_SECONDS
-from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
+from nobleflow.protocol.identifiers import encode_receipt
 from nobleflow.protocol.ledger import CALL_DIGEST_BYTES, KeylessAttempt, RecordRetry, Reserve, Settle
 
 GROUP_SECONDS = 3600
@@ -45,7 +45,7 @@ def format_budget_subject(wallet_id: str) -> str:
 def get_retry_range(group: CallGroup) -> tuple[str, str]:
     """Return the bounds of the group's rows in `fences`, whose values are attempt indexes. They sort by time."""
     wallet_id, digest = group
-    prefix = f"retry:{_TIME_OFFSET + int.from_bytes(digest[:_TIME_BYTES])}:{digest[_TIME_BYTES:].hex()}:{wallet_id}"
+    prefix = f"retry:{_TIME_OFFSET + get_group_time(group)}:{digest[_TIME_BYTES:].hex()}:{wallet_id}"
     return f"{prefix}:", f"{prefix};"
 
 
@@ -117,9 +117,20 @@ def add_dependent_rows(state: LedgerState, loaded_state: LedgerState) -> None:
 def load_retries(state: LedgerState, rows: Iterable[Sequence[Any]]) -> None:
     """`rows` are those of `fences`."""
     for subject, attempt_index in rows:
-        _, time, call_digest, wallet_id, _ = subject.split(":", 4)
-        group = wallet_id, _build_group_digest(int(time) - _TIME_OFFSET, bytes.fromhex(call_digest))
-        state.call_retries.setdefault(group, {})[subject] = attempt_index
+        if group := parse_retry_subject(subject):
+            state.call_retries.setdefault(group, {})[subject] = attempt_index
+
+
+def parse_retry_subject(subject: str) -> CallGroup | None:
+    """Return None for another kind of fence."""
+    match subject.split(":"):
+        case "retry", time, call_digest, wallet_id, _, _:
+            return wallet_id, _build_group_digest(int(time) - _TIME_OFFSET, bytes.fromhex(call_digest))
+    return None
+
+
+def get_group_time(group: CallGroup) -> int:
+    return int.from_bytes(group[1][:_TIME_BYTES])
 
 
 def load_attempts(state: LedgerState, rows: Iterable[Sequence[Any]]) -> None:

@@ -1,0 +1,52 @@
+"""Replaces the pages of an exported partition by their sums in the wallets and the earnings."""
+
+from collections import Counter
+from collections.abc import Sequence
+from functools import partial
+
+from nobleflow.ledger.log import layout
+from nobleflow.ledger.log.reports import list_receipt_pages, scan_records
+from nobleflow.ledger.log.storage import LogStorage
+from nobleflow.ledger.log.transaction import LogTransaction
+from nobleflow.ledger.state import Steps
+from nobleflow.ledger.storage.interface import list_hourly_page_ranges
+
+ARCHIVE_PAGE_COUNT = 8
+"""For each transaction. The service's batches run between them."""
+
+
+async def count_page_receipts(log: LogStorage, partition_time: int) -> tuple[Counter[str], bool]:
+    """Return the number of receipts in each state, and whether the deletion has begun, which follows the export."""
+    await log.synchronize_cache()
+    counts: Counter[str] = Counter()
+    has_cleared_page = False
+    async for records in scan_records(log, await list_receipt_pages(log, partition_time)):
+        counts.update(record.state for record in records)
+        has_cleared_page |= not records
+    return counts, has_cleared_page
+
+
+async def clear_partition(log: LogStorage, partition_time: int) -> None:
+    """Each page is replaced by an empty one, so that a repair prefers it to a stale one. A repeat changes nothing."""
+    async with log.retention_lock:
+        for bounds in list_hourly_page_ranges(partition_time):
+            names = await log.list_page_names(*bounds)
+            for index in range(0, len(names), ARCHIVE_PAGE_COUNT):
+                await log.run_steps(partial(_clear_pages, names[index : index + ARCHIVE_PAGE_COUNT]))
+
+
+def _clear_pages(names: Sequence[bytes], transaction: LogTransaction) -> Steps[None]:
+    charges: Counter[str] = Counter()
+    payments: Counter[str] = Counter()
+    for record in (yield from transaction.read_records([name for name in names if name[:1] == layout.RECEIPT_PREFIX])):
+        charges[record.wallet_id] += record.charged
+        payments[record.worker_id or ""] += record.paid
+    values = yield from transaction.read_values(list(map(layout.locate_wallet, +charges)))
+    wallets = [layout.decode_wallet(value or b"") for value in values]
+    for wallet in wallets:
+        wallet.archived_charge += charges[wallet.wallet_id]
+    transaction.store_wallets(wallets)
+    for worker_id, location, row in (yield from transaction.load_earnings(+payments)):
+        row.archived_payment += payments[worker_id]
+        transaction.batch.puts.append((*location, layout.encode_row(row)))
+    transaction.batch.cleared_names += names

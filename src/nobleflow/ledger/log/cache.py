@@ -1,0 +1,268 @@
+"""Pages of rows, which a hash-chained log of batches changes. It does no I/O, and does not know what a row means.
+
+A stored page and the later batches give that page's current rows. The cache holds every page that has such batches,
+and each batch also stores the pages that have waited longest. So the log stays short, and needs no separate snapshot.
+"""
+
+import hashlib
+import time
+from collections import OrderedDict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+
+from nobleflow.ledger.state import LogChanges, LogHead, LogKeys, LogRows, StateKeys, Steps
+from nobleflow.ledger.storage.interface import StorageUnavailableError
+
+MIN_LOG_BYTES = 16 << 20
+"""No page is stored while the log is shorter. Its replay takes under a second."""
+FLUSH_RATIO = 1.5
+"""Bytes of pages for each byte of the log. A higher one shortens the log and a cold start, and costs CPU time."""
+PAGE_COST_BYTES, BATCH_COST_BYTES = 8192, 1024
+"""The fixed costs of storing a page, and of replaying a batch."""
+SPARE_BATCH_COUNT = 1200
+"""Batches are kept for at least a minute after their pages are stored, for a service that is still reading them."""
+MAX_CLEAN_ROWS = 1_500_000
+MAX_CLEAN_SECONDS = 60.0
+LOAD_PAGE_COUNT = 256
+_PAGE_COST_ROWS = 4
+
+Rows = dict[bytes, bytes]
+RowChange = tuple[bytes, bytes, bytes]
+"""The name of a page, a key and a value."""
+
+
+class Batch(msgspec.Struct, array_like=True):
+    """Its lists apply in this order."""
+
+    previous_digest: bytes = b""
+    first_sequence: int = 0
+    """Of the oldest batch that has a change which no stored page has."""
+    flushed_names: list[bytes] = []
+    """Pages that were stored with this batch, as they were before it."""
+    cleared_names: list[bytes] = []
+    """Pages that were stored without rows."""
+    puts: list[RowChange] = []
+    appends: list[RowChange] = []
+
+
+class PreparedBatch(NamedTuple):
+    batch: Batch
+    changes: LogChanges
+    byte_count: int
+    flush_credit: float
+
+
+@dataclass(slots=True)
+class _Page:
+    rows: Rows
+    stored_sequence: int
+    """The rows came from the database with the changes up to this batch, which a replay may not have reached yet."""
+    dirty_sequence: int = 0
+    """Of the first change that is not stored, or 0."""
+    dirty_position: int = 0
+    """The length of the log before that batch."""
+
+
+@dataclass(slots=True, eq=False)
+class UndoLog:
+    """The values that rows had when it was started, so that a long scan sees one state."""
+
+    prefixes: tuple[bytes, ...]
+    values: dict[bytes, dict[bytes, bytes | None]] = field(default_factory=dict)
+    """By page and key. None stands for a row that did not exist."""
+    is_complete: bool = True
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_rows = msgspec.msgpack.Decoder(Rows).decode
+_decode_batch = msgspec.msgpack.Decoder(Batch).decode
+_compress = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
+_decompress = zstandard.ZstdDecompressor().decompress
+
+
+class PageCache:
+    """It changes only by committed batches, so a failed transaction leaves nothing to undo."""
+
+    def __init__(self) -> None:
+        self.undo_logs: set[UndoLog] = set()
+        self.discard_pages()
+
+    def discard_pages(self) -> None:
+        self.head = LogHead()
+        self.pages: dict[bytes, _Page] = {}
+        self._dirty_pages: OrderedDict[bytes, _Page] = OrderedDict()
+        self._clean_times: OrderedDict[bytes, float] = OrderedDict()
+        self._clean_row_count = self._log_bytes = self._max_stored_sequence = 0
+        self._flush_credit = 0.0
+        self._invalidate_undo_logs()
+
+    def discard_later_pages(self) -> None:
+        """Call it before each connection. The next database may have other batches after `head` than the last."""
+        if self._max_stored_sequence > self.head.sequence:
+            for name in [name for name, page in self.pages.items() if page.stored_sequence > self.head.sequence]:
+                self._remove_page(name)
+            self._max_stored_sequence = self.head.sequence
+
+    def list_dirty_names(self, low: bytes, high: bytes) -> list[bytes]:
+        return [name for name in self._dirty_pages if low <= name < high]
+
+    def load_pages(self, names: Iterable[bytes]) -> Steps[None]:
+        missing_names = list(set(names).difference(self.pages))
+        for index in range(0, len(missing_names), LOAD_PAGE_COUNT):
+            chunk = missing_names[index : index + LOAD_PAGE_COUNT]
+            stored_pages = (yield from load_log_rows(LogKeys(page_names=chunk))).pages
+            for name in chunk:
+                sequence, payload = stored_pages.get(name, (0, b""))
+                self.pages[name] = _Page(decode_page(payload), sequence)
+                self._max_stored_sequence = max(self._max_stored_sequence, sequence)
+                self._mark_clean(name)
+
+    def follow_log(self, head: LogHead) -> Steps[None]:
+        """Replay the log at least up to `head`, which is the database's."""
+        has_started_over = False
+        while self.head != head:
+            if is_empty := not self.head.sequence:
+                has_started_over = True
+                batches = (yield from load_log_rows(LogKeys(first_sequence=head.sequence))).batches
+                first_sequence = _read_batch(*batches[-1])[0].first_sequence if batches else head.sequence
+            else:
+                first_sequence = self.head.sequence + 1
+            rows = yield from load_log_rows(LogKeys(first_sequence=first_sequence))
+            head = rows.head
+            if not (yield from self._replay_batches(rows, first_sequence, is_empty=is_empty)):
+                # The database is a restored one, or it has deleted the batches that this service has missed.
+                self.discard_pages()
+                if has_started_over:
+                    raise StorageUnavailableError(f"the ledger's log is incomplete after {first_sequence=}")
+
+    def prepare_batch(self, batch: Batch) -> PreparedBatch:
+        """Complete `batch`, and return what to store. The pages that it changes must be loaded."""
+        sequence, credit = self.head.sequence + 1, self._flush_credit
+        batch.previous_digest, batch.first_sequence = self.head.digest, sequence
+        pages = [(name, sequence, b"") for name in batch.cleared_names]
+        for name, page in self._dirty_pages.items():
+            if credit <= 0 or self._log_bytes - page.dirty_position < MIN_LOG_BYTES:
+                batch.first_sequence = page.dirty_sequence
+                break
+            if name not in batch.cleared_names:
+                content = _encode(page.rows)
+                credit -= len(content) + PAGE_COST_BYTES
+                pages.append((name, self.head.sequence, _compress(content)))
+                batch.flushed_names.append(name)
+        payload = _compress(content := _encode(batch))
+        row = sequence, hashlib.sha256(payload).digest(), payload
+        changes = LogChanges(row, pages, batch.first_sequence - SPARE_BATCH_COUNT)
+        return PreparedBatch(batch, changes, len(content), credit)
+
+    def commit_batch(self, prepared: PreparedBatch) -> None:
+        self._apply_batch(LogHead(*prepared.changes.batch[:2]), prepared.batch, prepared.byte_count)
+        self._flush_credit = min(prepared.flush_credit, 0) + FLUSH_RATIO * (prepared.byte_count + BATCH_COST_BYTES)
+
+    def evict_pages(self) -> None:
+        """Call it only between transactions."""
+        oldest_time = time.monotonic() - MAX_CLEAN_SECONDS
+        while self._clean_times:
+            name, clean_time = next(iter(self._clean_times.items()))
+            if clean_time > oldest_time and self._clean_row_count <= MAX_CLEAN_ROWS:
+                return
+            self._remove_page(name)
+
+    def _replay_batches(self, rows: LogRows, first_sequence: int, *, is_empty: bool) -> Steps[bool]:
+        """Return False if the batches do not continue the chain."""
+        batches = [(LogHead(*row[:2]), *_read_batch(*row)) for row in rows.batches]
+        yield from self.load_pages(name for _, batch, _ in batches for name in _list_changed_names(batch))
+        for sequence, (head, batch, byte_count) in enumerate(batches, first_sequence):
+            is_start = is_empty and sequence == first_sequence
+            if head.sequence != sequence or not (is_start or batch.previous_digest == self.head.digest):
+                return False
+            self._apply_batch(head, batch, byte_count)
+            if batch.cleared_names:
+                break  # A later batch may need one of these pages.
+        self.evict_pages()
+        return bool(batches)
+
+    def _apply_batch(self, head: LogHead, batch: Batch, byte_count: int) -> None:
+        pages, sequence = self.pages, head.sequence
+        for name in batch.flushed_names:
+            if page := self._dirty_pages.pop(name, None):
+                page.dirty_sequence = 0
+                self._mark_clean(name)
+        for name in batch.cleared_names:
+            self._invalidate_undo_logs()
+            if name in pages:
+                self._remove_page(name)
+        for undo_log in self.undo_logs:
+            for name, key, _ in batch.puts:
+                if name.startswith(undo_log.prefixes):
+                    undo_log.is_complete &= pages[name].stored_sequence < sequence
+                    undo_log.values.setdefault(name, {}).setdefault(key, pages[name].rows.get(key))
+        for name, key, value in batch.puts:
+            page = pages[name]
+            if page.dirty_sequence or self._mark_dirty(name, sequence):
+                page.rows[key] = value
+        for name, key, value in batch.appends:
+            page = pages[name]
+            if page.dirty_sequence or self._mark_dirty(name, sequence):
+                page.rows[key] = page.rows.get(key, b"") + value
+        self.head = head
+        self._log_bytes += byte_count + BATCH_COST_BYTES
+
+    def _mark_dirty(self, name: bytes, sequence: int) -> bool:
+        """Return False if the page already has the changes of that batch."""
+        page = self.pages[name]
+        if page.stored_sequence >= sequence:
+            return False
+        self._unmark_clean(name)
+        page.dirty_sequence, page.dirty_position = sequence, self._log_bytes
+        self._dirty_pages[name] = page
+        return True
+
+    def _mark_clean(self, name: bytes) -> None:
+        self._clean_times[name] = time.monotonic()
+        self._clean_row_count += len(self.pages[name].rows) + _PAGE_COST_ROWS
+
+    def _unmark_clean(self, name: bytes) -> None:
+        del self._clean_times[name]
+        self._clean_row_count -= len(self.pages[name].rows) + _PAGE_COST_ROWS
+
+    def _remove_page(self, name: bytes) -> None:
+        if not self._dirty_pages.pop(name, None):
+            self._unmark_clean(name)
+        del self.pages[name]
+
+    def _invalidate_undo_logs(self) -> None:
+        for undo_log in self.undo_logs:
+            undo_log.is_complete = False
+
+
+def load_log_rows(keys: LogKeys) -> Steps[LogRows]:
+    rows = (yield StateKeys(log=keys)).log
+    assert rows is not None
+    return rows
+
+
+def decode_page(payload: bytes) -> Rows:
+    return _decode_rows(_decompress_payload(payload)) if payload else {}
+
+
+def _read_batch(sequence: int, digest: bytes, payload: bytes) -> tuple[Batch, int]:
+    """Also return its length before compression."""
+    if hashlib.sha256(payload).digest() != digest:
+        raise StorageUnavailableError(f"both copies of the batch with {sequence=} are damaged; restore a backup")
+    return _decode_batch(content := _decompress_payload(payload)), len(content)
+
+
+def _decompress_payload(payload: bytes) -> bytes:
+    try:
+        return _decompress(payload)
+    except zstandard.ZstdError as error:
+        raise StorageUnavailableError(f"both copies of a page are damaged; restore a backup: {error}") from error
+
+
+def _list_changed_names(batch: Batch) -> Collection[bytes]:
+    return {change[0] for change in chain(batch.puts, batch.appends)}

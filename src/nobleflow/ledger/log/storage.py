@@ -1,0 +1,273 @@
+"""A storage that keeps the log in the database of another, and is that other one until the switch to the log."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from itertools import islice
+
+from nobleflow.ledger.log import layout
+from nobleflow.ledger.log.cache import Batch, PageCache, PreparedBatch, Rows, UndoLog, decode_page, load_log_rows
+from nobleflow.ledger.log.transaction import LogTransaction, select_table_keys
+from nobleflow.ledger.state import LedgerState, LogHead, LogKeys, ReceiptRecord, StateKeys, Steps
+from nobleflow.ledger.storage.interface import (
+    ALL_SHARDS,
+    SELECT_LOG_HEAD,
+    LedgerStorage,
+    OutcomeT,
+    Query,
+    Row,
+    StandbyError,
+    StorageUnavailableError,
+    TableStorage,
+    build_filtered_query,
+)
+
+LOG_CLUSTER_VERSION = 2
+FOLLOW_INTERVAL_SECONDS = 1.0
+SWITCH_RETRY_SECONDS = 10.0
+SCAN_ROW_COUNT = 1000
+SCAN_PAGE_COUNT = 16
+"""A scan runs on the writer's event loop, and yields after each page or query. These bound that delay."""
+_IMPORTED_COLUMNS = {"revocations": "subject", "wallets": "wallet_id"}
+
+logger = logging.getLogger(__name__)
+
+
+class LogStorage:
+    def __init__(self, tables: TableStorage, *, starts_log: bool = True) -> None:
+        """With `starts_log`, it switches to the log once the cluster version allows. That cannot be undone."""
+        self.tables = tables
+        self.damage = tables.damage
+        self.retention_lock = asyncio.Lock()
+        """Held while receipts are deleted, and by a scan that this would interrupt."""
+        self._starts_log = starts_log
+        self._cache = PageCache()
+        self._lock = asyncio.Lock()
+        self._import_cursors: dict[str, str] | None = None
+        """As of the last commit since `open`."""
+
+    @property
+    def cluster_version(self) -> int:
+        return self.tables.cluster_version
+
+    @property
+    def is_new(self) -> bool:
+        return self.tables.is_new
+
+    async def open(self) -> None:
+        """On a standby it replays the log before it fails, so that a promotion finds the cache current."""
+        async with self._lock:
+            self._cache.discard_later_pages()
+            self._import_cursors = None
+            try:
+                await self.tables.open()
+            except StandbyError:
+                await self._follow_log()
+                raise
+            await self._start_log()
+            await self._follow_log()
+
+    async def maintain_log(self) -> None:
+        """Run until cancelled, while the storage is open. It also keeps an idle second service current."""
+        while True:
+            with suppress(StorageUnavailableError):  # The service's next batch reports it.
+                async with self._lock:
+                    await self._start_log()
+                    await self._follow_log()
+                if self.tables.has_log:
+                    await self.import_tables()
+            await asyncio.sleep(FOLLOW_INTERVAL_SECONDS if self.tables.has_log else SWITCH_RETRY_SECONDS)
+
+    async def run_transaction(
+        self, keys: StateKeys, apply: Callable[[LedgerState], OutcomeT], shards: Sequence[int] = ALL_SHARDS
+    ) -> OutcomeT:
+        async with self._lock:
+            if not self.tables.has_log:
+                return await self.tables.run_transaction(keys, apply, shards)
+            if not shards:
+                return await self.tables.run_transaction(select_table_keys(keys), apply, shards)
+            return await self._commit_steps(keys, lambda transaction: transaction.apply_rules(keys, apply))
+
+    async def run_steps(self, steps: Callable[[LogTransaction], Steps[OutcomeT]]) -> OutcomeT:
+        async with self._lock:
+            return await self._commit_steps(StateKeys(), steps)
+
+    async def synchronize_cache(self) -> None:
+        """Return when the cache has every earlier commit, and none that a failover could undo."""
+        await self.run_transaction(StateKeys(), lambda _: None)
+
+    async def import_tables(self) -> None:
+        """Copy the wallets and revocations from before the switch to pages. Until then, a miss reads their tables."""
+
+        def import_rows(transaction: LogTransaction, table: str, keys: list[str]) -> Steps[None]:
+            cursors = transaction.switch.import_cursors
+            if table == "wallets":
+                yield from transaction.load_wallets(keys)
+                transaction.store_wallets(transaction.state.wallets.values())
+            else:
+                yield from transaction.store_revocations(keys)
+            if len(keys) < SCAN_ROW_COUNT:
+                cursors.pop(table, None)
+            elif table in cursors:
+                cursors[table] = max(cursors[table], keys[-1])
+            transaction.batch.puts.append((*_SWITCH_LOCATION, layout.encode_row(transaction.switch)))
+
+        while self._import_cursors != {}:
+            await self.synchronize_cache()
+            if not self._import_cursors:
+                return
+            table, cursor = min(self._import_cursors.items())
+            rows = await self._read_rows(f"SELECT {_IMPORTED_COLUMNS[table]} FROM {table} WHERE true", cursor)
+            await self.run_steps(partial(import_rows, table=table, keys=[row[0] for row in rows]))
+
+    async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
+        return await self.tables.read_snapshot(*queries)
+
+    async def scan_rows(self, selection: str, after: object) -> AsyncIterator[Sequence[Row]]:
+        """Yield the rows whose first column is above `after`. It must be a key, and `selection` ends in a condition."""
+        while rows := await self._read_rows(selection, after):
+            yield rows
+            after = rows[-1][0]
+
+    async def list_page_names(self, low: bytes, high: bytes) -> list[bytes]:
+        names = set(self._cache.list_dirty_names(low, high))  # First, because the next batch may store them.
+        while rows := await self._read_rows("SELECT name FROM pages WHERE true", low, {"name <": high}):
+            names.update(row[0] for row in rows)
+            low = rows[-1][0]
+        return sorted(names)
+
+    async def scan_pages(
+        self, names: Iterable[bytes], undo_log: UndoLog | None = None
+    ) -> AsyncIterator[tuple[bytes, Rows]]:
+        """Yield each name with the current rows, or those of `undo_log`. Use them before the next `await`."""
+        remaining_names = iter(names)
+        while chunk := list(islice(remaining_names, SCAN_PAGE_COUNT)):
+            cached_pages = {name: self._cache.pages.get(name) for name in chunk}
+            stored_pages = {}
+            if missing_names := tuple(name for name, page in cached_pages.items() if page is None):
+                selection = "SELECT name, sequence, payload FROM pages WHERE true"
+                (rows,) = await self.read_snapshot(build_filtered_query(selection, {"name IN": missing_names}, "name"))
+                stored_pages = {row[0]: (row[1], row[2]) for row in rows}
+            for name, page in cached_pages.items():
+                sequence, payload = (page.stored_sequence, b"") if page else stored_pages.get(name, (0, b""))
+                if undo_log and sequence > self._cache.head.sequence:
+                    await self.synchronize_cache()
+                page_rows = page.rows if page else decode_page(payload)
+                if undo_log and (values := undo_log.values.get(name)):
+                    page_rows = {key: value for key, value in (page_rows | values).items() if value is not None}
+                yield name, page_rows
+                await asyncio.sleep(0)
+
+    async def scan_prefix(self, prefix: bytes, undo_log: UndoLog | None = None) -> AsyncIterator[tuple[bytes, Rows]]:
+        async for page in self.scan_pages(await self.list_page_names(prefix, prefix + b"\xff"), undo_log):
+            yield page
+
+    async def read_values(self, locations: Sequence[layout.Location]) -> list[bytes | None]:
+        keys: dict[bytes, list[bytes]] = {}
+        for name, key in locations:
+            keys.setdefault(name, []).append(key)
+        values = {(name, key): rows.get(key) async for name, rows in self.scan_pages(keys) for key in keys[name]}
+        return [values[location] for location in locations]
+
+    async def read_records(self, receipts: Iterable[bytes]) -> list[ReceiptRecord]:
+        """Return those that are in pages."""
+        values = await self.read_values(list(map(layout.locate_receipt, receipts)))
+        return list(map(layout.decode_record, filter(None, values)))
+
+    @asynccontextmanager
+    async def open_snapshot(self, prefixes: tuple[bytes, ...], query: Query) -> AsyncIterator[tuple[UndoLog, Row]]:
+        """Yield an undo log of the pages with `prefixes`, and the row that the brief `query` had at its start."""
+        undo_log = UndoLog(prefixes)
+        async with self.retention_lock:
+            try:
+                while True:
+                    async with self._lock:
+                        await self._follow_log()
+                        head_rows, (row,) = await self.read_snapshot(Query(SELECT_LOG_HEAD), query)
+                        if [LogHead(*head) for head in head_rows] == [self._cache.head]:
+                            self._cache.undo_logs.add(undo_log)
+                            break
+                yield undo_log, row
+            finally:
+                self._cache.undo_logs.discard(undo_log)
+        if not undo_log.is_complete:
+            raise StorageUnavailableError("another service has deleted or stored pages during the scan")
+
+    async def delete_partition(self, partition_time: int) -> None:
+        """Its pages must have been cleared."""
+        await self.tables.delete_partition(partition_time)
+
+    async def merge_partitions(self) -> None:
+        await self.tables.merge_partitions()
+
+    async def compare_copies(self) -> None:
+        await self.tables.compare_copies()
+
+    def close(self) -> None:
+        self.tables.close()
+
+    async def _read_rows(
+        self, selection: str, after: object, filters: dict[str, object] | None = None
+    ) -> Sequence[Row]:
+        key = selection.split()[1].rstrip(",")
+        query = build_filtered_query(selection, {f"{key} >": after} | (filters or {}), key, SCAN_ROW_COUNT)
+        return (await self.read_snapshot(query))[0]
+
+    async def _start_log(self) -> None:
+        if self._starts_log and not self.tables.has_log and self.cluster_version >= LOG_CLUSTER_VERSION:
+            await self.tables.start_log()
+            logger.info("switched to the log" if self.tables.has_log else "switch to the log waits for a long query")
+
+    async def _follow_log(self) -> None:
+        def follow_log() -> Steps[None]:
+            yield from self._cache.follow_log((yield from load_log_rows(LogKeys())).head)
+
+        if self.tables.has_log:
+            await self.tables.read_steps(follow_log())
+            self._cache.evict_pages()
+        else:
+            self._cache.discard_pages()
+
+    async def _commit_steps(self, keys: StateKeys, steps: Callable[[LogTransaction], Steps[OutcomeT]]) -> OutcomeT:
+        cache = self._cache
+
+        def run_steps(state: LedgerState) -> Steps[tuple[OutcomeT, layout.Switch, PreparedBatch | None]]:
+            assert state.log is not None
+            yield from cache.follow_log(state.log.head)
+            yield from cache.load_pages([layout.SWITCH_PAGE_NAME])
+            value = cache.pages[layout.SWITCH_PAGE_NAME].rows.get(layout.SWITCH_KEY)
+            switch = layout.decode_switch(value) if value else (yield from _describe_tables(state))
+            transaction = LogTransaction(cache, state, switch)
+            if not value:
+                transaction.batch.puts.append((*_SWITCH_LOCATION, layout.encode_row(switch)))
+            outcome = yield from steps(transaction)
+            if (batch := transaction.batch) == Batch():
+                return outcome, switch, None
+            prepared = cache.prepare_batch(batch)
+            state.changes.log = prepared.changes
+            return outcome, switch, prepared
+
+        outcome, switch, prepared = await self.tables.commit_steps(select_table_keys(keys), run_steps)
+        self._import_cursors = switch.import_cursors
+        if prepared:
+            cache.commit_batch(prepared)
+        cache.evict_pages()
+        return outcome
+
+
+_SWITCH_LOCATION = layout.SWITCH_PAGE_NAME, layout.SWITCH_KEY
+
+
+def get_log(storage: LedgerStorage) -> LogStorage | None:
+    """Return `storage` if it has switched to the log."""
+    return storage if isinstance(storage, LogStorage) and storage.tables.has_log else None
+
+
+def _describe_tables(state: LedgerState) -> Steps[layout.Switch]:
+    """Nothing has changed the tables since the switch, because this is the first batch."""
+    partition_times = (yield from load_log_rows(LogKeys(needs_partitions=True))).partition_times
+    is_used = bool(partition_times or state.totals.deposits)
+    cursors = dict.fromkeys(_IMPORTED_COLUMNS, "")
+    return layout.Switch(frozenset(partition_times), state.totals.running_seconds if is_used else None, cursors)

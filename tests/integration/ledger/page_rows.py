@@ -1,0 +1,39 @@
+"""Changes the log's pages with the SQL that would change the same rows in tables."""
+
+import sqlite3
+from contextlib import closing
+
+from msgspec.structs import astuple
+
+from nobleflow.ledger.log import layout
+from nobleflow.ledger.log.storage import LogStorage
+from nobleflow.ledger.state import ReceiptRecord
+
+TABLES = {
+    "wallets": (layout.WALLET_PREFIX, layout.decode_wallet, layout.StoredWallet),
+    "receipts": (layout.RECEIPT_PREFIX, layout.decode_record, ReceiptRecord),
+    "earnings": (layout.EARNINGS_PREFIX, layout.decode_earnings, layout.Earnings),
+}
+
+
+async def change_page_rows(log: LogStorage, sql: str) -> None:
+    """`sql` may update rows, and delete all rows of a page."""
+    names, puts = set(), []
+    with closing(sqlite3.connect(":memory:")) as connection:
+        for table, (prefix, decode, row_type) in TABLES.items():
+            columns = ["page_name", "page_key", *row_type.__struct_fields__]
+            connection.execute(f"CREATE TABLE {table} ({', '.join(columns)})")
+            async for name, rows in log.scan_prefix(prefix):
+                names.add(name)
+                values = [(name, key, *astuple(decode(value))) for key, value in rows.items()]
+                connection.executemany(f"INSERT INTO {table} VALUES ({', '.join('?' * len(columns))})", values)
+        assert connection.execute(sql).rowcount, f"{sql=} changed no row"
+        for table in TABLES:
+            puts += [(*row[:2], layout.encode_row(row[2:])) for row in connection.execute(f"SELECT * FROM {table}")]
+
+    def store_rows(transaction):
+        yield from transaction.read_values([put[:2] for put in puts])
+        transaction.batch.puts += puts
+        transaction.batch.cleared_names += names.difference(name for name, _, _ in puts)
+
+    await log.run_steps(store_rows)
