@@ -16,6 +16,10 @@ class MessageQueue:
     def __len__(self) -> int:
         return len(self._handles)
 
+    def may_have_message(self, handle: int) -> bool:
+        """The search is over bytes, which creates no integers, so it can also match across two handles."""
+        return array("q", [handle]).tobytes() in self._handles.tobytes()
+
     def add_message(self, handle: int, data: bytes) -> None:
         if not self._handles:
             self._request_flush()

@@ -52,7 +52,9 @@ class FrameDispatcher:
         self._context.ingress.reports.add_message(self.worker_handle, data)
 
     def receive_frame(self, frame: ControlFrame) -> None:
-        self._owner.parse_reports()
+        # Each parse is a pass through the token path, and an acceptance depends only on its own worker's reports.
+        if type(frame) is not Accepted or self._context.ingress.reports.may_have_message(self.worker_handle):
+            self._owner.parse_reports()
         session = self._session
         try:
             if session is None:
