@@ -26,7 +26,6 @@ from nobleflow.streams.records import (
     TextTokens,
     Tokens,
     Unread,
-    decode_records,
 )
 from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
 
@@ -257,9 +256,9 @@ class SegmentObserver(Protocol):
     def archive_stream(self, stream_index: int, data: bytes) -> None: ...
 
 
-def apply_entry(streams: dict[int, StreamState], payload: bytes, observer: SegmentObserver) -> None:
+def apply_records(streams: dict[int, StreamState], records: list[Record], observer: SegmentObserver) -> None:
     """Apply one committed entry to a segment's unsettled `streams`. An invalid record is a defect of a leader."""
-    for record in decode_records(payload):
+    for record in records:
         _APPLY_FUNCTIONS[type(record)](streams, record, observer)
 
 

@@ -1,6 +1,7 @@
 """The segments that this process is a member of: their streams, and the batches of those that it leads."""
 
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import count
@@ -28,9 +29,9 @@ from nobleflow.protocol.ledger import (
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
-from nobleflow.streams.records import Assign, Intent, Open, Record, Reject, Tokens, encode_records
+from nobleflow.streams.records import Assign, Intent, Open, Record, Reject, Tokens, decode_records, encode_records
 from nobleflow.streams.segments.snapshots import build_parts, restore_parts
-from nobleflow.streams.state import StreamState, apply_entry, decode_archived_digest
+from nobleflow.streams.state import StreamState, apply_records, decode_archived_digest
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +85,8 @@ class Segment:
         self._records: list[Record] = []
         self._size_bytes = 0
         self._entries: list[bytes] = []
+        self._uncommitted_entries: deque[tuple[bytes, list[Record]]] = deque()
+        """This leader's, with their records, which it therefore need not decode."""
         self._is_closing = False
 
     def start_accepting_streams(self) -> None:
@@ -137,10 +140,12 @@ class Segment:
             type(record) is Tokens or (type(record) is Assign and record.epoch > 1) for record in self._records
         )
 
-    def handle_commit(self) -> None:
-        self._commit_deadline = inf
+    def apply_entry(self, payload: bytes) -> None:
+        self._commit_deadline, own_entries = inf, self._uncommitted_entries
         if self._records or self._entries:
             self._table.mark_dirty(self)
+        is_own_entry = own_entries and own_entries[0][0] == payload
+        apply_records(self.streams, own_entries.popleft()[1] if is_own_entry else decode_records(payload), self)
 
     def watch_tokens(self, leader: StreamLeader) -> None:
         self._token_listeners[leader] = None
@@ -223,6 +228,7 @@ class Segment:
             if leader := self._table.context.streams.get(stream.opening.receipt):
                 leader.release_stream()
         self._records, self._entries = [], []
+        self._uncommitted_entries.clear()
         self._commit_deadline = inf
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
@@ -292,7 +298,8 @@ class Segment:
             if type(record) is Tokens:
                 record.proposed_at, record.delay_cause = unix_time, self._delay_cause
                 self._delay_cause = StallCause.WORKER_DELAY
-        self._entries.append(encode_records(self._records))
+        self._entries.append(payload := encode_records(self._records))
+        self._uncommitted_entries.append((payload, self._records))
         self._records, self._size_bytes = [], 0
 
 
@@ -353,9 +360,7 @@ class SegmentTable:
         self.get_segment(segment_id).is_forced = True
 
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
-        segment = self.get_segment(segment_id)
-        segment.handle_commit()
-        apply_entry(segment.streams, payload, segment)
+        self.get_segment(segment_id).apply_entry(payload)
 
     def build_snapshot(self, segment_id: SegmentId) -> list[bytes]:
         segment = self.get_segment(segment_id)
