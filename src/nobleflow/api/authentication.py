@@ -44,7 +44,7 @@ async def close_revoked_requests(context: ApiContext, connections: Collection[Cl
     loop, swept_version = asyncio.get_running_loop(), None
     while True:
         await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
-        if (version := (context.revocations.digest, *context.secrets.signing_secrets)) != swept_version:
+        if (version := context.revocations.get_version()) != swept_version:
             swept_version = version
             for connection in connections:
                 if (credential := connection.credential) and context.revocations.is_grant_revoked(credential):

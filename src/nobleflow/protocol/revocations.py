@@ -70,6 +70,10 @@ class RevocationList:
             return False
         return now < self.confirmed_at + CONFIRMATION_LIFETIME_SECONDS
 
+    def get_version(self) -> object:
+        """Return a value that changes whenever a credential may have become invalid."""
+        return self.digest, tuple(self._secrets.signing_secrets), frozenset(self.missing_secret_ids)
+
     def add_revocations(self, revocations: Revocations) -> None:
         """Apply the next page of the ledger's log."""
         self.add_entries(("key", wallet_id, key_id) for wallet_id, key_id in revocations.keys)

@@ -256,6 +256,18 @@ def test_billing_pauses_when_a_draining_router_ends_the_response():
     assert count_journaled_tokens(cluster, client) <= len(client.token_ids) + 0.1 * TOKENS_PER_SECOND
 
 
+def test_stream_whose_key_is_revoked_during_its_admission_is_cancelled():
+    cluster = create_cluster()
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=100)
+    cluster.run_until(cluster.ledger.list_accepted_receipts, step_seconds=0.0005)
+    assert not client.receipt
+
+    cluster.routers[0].processes[0].core.cancel_streams(lambda _: True)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("cancelled", 0)
+
+
 def test_new_leader_charges_no_backlog_to_a_revoked_key():
     cluster = SimulatedCluster().start(1)
     client = cluster.open_stream(router=cluster.routers[0], is_background=True, answer_length=600, max_tokens=600)

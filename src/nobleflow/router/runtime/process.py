@@ -200,7 +200,7 @@ class RouterProcess:
         )
         find_routers = partial(find_unconfirmed_routers, self._info, self._driver.membership, self._driver.caller)
         self._api_context.find_unconfirmed_routers = lambda entry: find_routers(CheckRevocation(entry))
-        self._enforced_digest = 0
+        self._enforced_version: object = None
         self._core.set_payee_check(self._api_context.revocations.is_payee_revoked)
         self._core.journal.fences.released_ids = self._api_context.revocations.released_segment_ids
         self._core.journal.fences.confirmed_at = -inf
@@ -397,7 +397,7 @@ class RouterProcess:
         self._core.journal.fences.confirmed_at = confirmed_at
 
     async def _repeat_revocations(self) -> None:
-        """Covers a retired signing secret, entries from peers, and streams that are taken over after a revocation."""
+        """Covers a retired signing secret and entries from peers."""
         while True:
             await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
             self._enforce_revocations()
@@ -410,8 +410,7 @@ class RouterProcess:
             os._exit(EXIT_CONFIG_ERROR)
 
     def _check_revocation(self, entry: RevocationEntry) -> Confirmation:
-        if self._enforced_digest != self._api_context.revocations.digest:
-            self._enforce_revocations()
+        self._enforce_revocations()
         return self._build_confirmation(self._revocation_sync.has_stored_entry(entry))
 
     def _build_confirmation(self, is_confirmed: bool) -> Confirmation:
@@ -425,9 +424,12 @@ class RouterProcess:
         )
 
     def _enforce_revocations(self) -> None:
-        self._enforced_digest = self._api_context.revocations.digest
-        self._worker_endpoint.close_revoked_connections()
-        self._core.cancel_streams(self._api_context.revocations.is_stream_revoked)
+        """A worker is also checked at its Hello, and a stream at its acceptance and at a takeover."""
+        revocations = self._api_context.revocations
+        if (version := revocations.get_version()) != self._enforced_version:
+            self._enforced_version = version
+            self._worker_endpoint.close_revoked_connections()
+            self._core.cancel_streams(revocations.is_stream_revoked)
 
     def _find_old_credential_workers(self) -> set[str]:
         credentials = self._worker_endpoint.attached_sockets.values()

@@ -170,6 +170,8 @@ class StreamLeader:
         if type(record) is Accept:
             metrics.count_accepted_stream()
             self._send_receipt(now)
+            if self._context.is_stream_revoked(self.request):  # `cancel_streams` skips a stream until its acceptance.
+                self.cancel_stream(now)
         elif type(record) is Assign:
             if record.epoch > 1:
                 increment_count(metrics.handoff_counts, record.cause)
