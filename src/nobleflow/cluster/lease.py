@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
@@ -20,7 +21,9 @@ class Takeover(RelayMessage, tag="c_takeover"):
 
 
 class SourceLease:
-    """The holder renews with its source, or asks all members while it has none. Only a source answers.
+    """The holder renews with its source, or searches while it has none. Only a source answers.
+
+    A search asks all members. A hinted leader is first asked alone, once.
 
     A lease with the local process needs no renewal, because local messages are never lost.
     """
@@ -31,6 +34,7 @@ class SourceLease:
         "_search_started_at",
         "_skips_left",
         "confirmed_at",
+        "hinted_id",
         "next_send_at",
         "receipt",
         "renewal_id",
@@ -44,6 +48,8 @@ class SourceLease:
         self.receipt = receipt
         self.segment_id: SegmentId | None = None
         """Known once it has searched."""
+        self.hinted_id: ProcessId | None = None
+        """The hinted leader that the present search has asked alone."""
         self._local_id = local_id
         self._asked_ids: Sequence[ProcessId] = ()
         self.renewal_id = self._skips_left = 0
@@ -61,7 +67,7 @@ class SourceLease:
         self.next_send_at = min(self.next_send_at, now + RENEWAL_INTERVAL_SECONDS)
 
     def start_search(self, now: float) -> None:
-        self.source_id, self._skips_left = None, 0
+        self.source_id, self.hinted_id, self._skips_left = None, None, 0
         self._search_started_at = self.next_send_at = now
 
     def get_search_seconds(self, now: float) -> float:
@@ -72,6 +78,7 @@ class SourceLease:
         if self.is_local:
             return False
         if self.source_id is not None and now - self.confirmed_at > LEASE_TIMEOUT_SECONDS * outbox.timeout_factor:
+            outbox.leader_hints.remove_process(self.source_id)
             self.start_search(now)
         return now >= self.next_send_at
 
@@ -80,10 +87,14 @@ class SourceLease:
             self.next_send_at = now + RENEWAL_INTERVAL_SECONDS
             outbox.send(self.source_id, message)
             return
-        self._skips_left = _MAX_SKIPPED_SEARCHES
-        self._schedule_search(outbox, now)
         self.segment_id = self.segment_id or parse_receipt(self.receipt).segment_id
-        self._asked_ids = outbox.find_segment_members(self.segment_id)
+        leader_id = outbox.leader_hints.find_leader(self.segment_id, now)
+        if leader_id is not None and leader_id != self.hinted_id:
+            self.hinted_id, self._asked_ids, self._skips_left = leader_id, (leader_id,), 0
+            self.next_send_at = now + self.search_slowdown * HINTED_ANSWER_SECONDS * outbox.timeout_factor
+        else:
+            self._asked_ids, self._skips_left = outbox.find_segment_members(self.segment_id), _MAX_SKIPPED_SEARCHES
+            self._schedule_search(outbox, now)
         for process_id in self._asked_ids:
             outbox.send(process_id, message)
 

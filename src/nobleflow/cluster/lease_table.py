@@ -57,6 +57,7 @@ class LeaseTable(Generic[Holder]):
     def start_search(self, lease: SourceLease, holder: Holder, now: float) -> None:
         self._leave_group(lease)
         self.ungrouped[lease] = holder
+        self._outbox.leader_hints.remove_process(lease.source_id)
         lease.start_search(now)
 
     def start_renewal(self, lease: SourceLease) -> int:
@@ -67,8 +68,12 @@ class LeaseTable(Generic[Holder]):
         lease.renewal_id = next(self._renewal_ids)
         return lease.renewal_id
 
-    def confirm_lease(self, lease: SourceLease, source_id: ProcessId, granted_id: int, now: float) -> None:
+    def confirm_lease(
+        self, lease: SourceLease, source_id: ProcessId, granted_id: int, now: float, *, is_leader: bool = True
+    ) -> None:
         """Apply an answer from the lease's source, or from any member if it has none. `granted_id` may be 0."""
+        if is_leader and lease.source_id is None and lease.segment_id:
+            self._outbox.leader_hints.record_leader(lease.segment_id, source_id, now)
         lease.confirm(source_id, now)
         if lease.is_local:
             self.ungrouped.pop(lease, None)

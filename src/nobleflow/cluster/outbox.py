@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from nobleflow.cluster.congestion import CongestionMonitor
+from nobleflow.cluster.leader_hints import LeaderHints
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 
 
@@ -26,6 +27,7 @@ class Outbox:
         self.request_proposal = request_proposal
         """Has the journal's pending records proposed, and the messages sent, without waiting for the next tick."""
         self.find_segment_members = find_members
+        self.leader_hints = LeaderHints()
         self._congestion = congestion
         self._batches: dict[ProcessId, list[Struct]] = {}
 

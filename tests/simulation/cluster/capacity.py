@@ -124,10 +124,10 @@ class LimitedProcess(RouterProcess):
         self._links = {}
         self._read_times = {}
         self._next_handshake_time = 0.0
-        _call_before(self.client_table, "create_protocol", lambda *_: self._charge_connection("client_connections"))
-        _call_before(self.core, "attach_worker", lambda *_: self._charge_connection("worker_connections"))
-        _call_before(self.client_table, "add_messages", lambda handles, *_: self._charge_socket_calls(len(handles)))
-        _call_before(self.core, "receive_messages", self._charge_messages)
+        call_before(self.client_table, "create_protocol", lambda *_: self._charge_connection("client_connections"))
+        call_before(self.core, "attach_worker", lambda *_: self._charge_connection("worker_connections"))
+        call_before(self.client_table, "add_messages", lambda handles, *_: self._charge_socket_calls(len(handles)))
+        call_before(self.core, "receive_messages", self._charge_messages)
         self._report_utilization(self.cluster.events.now, 0.0)
 
     def receive_worker_input(self, link):
@@ -191,7 +191,7 @@ class LimitedCluster(SimulatedCluster):
             process.machine.slowdown = cpu_slowdown
 
 
-def _call_before(target, name, callback):
+def call_before(target, name, callback):
     function = getattr(target, name)
 
     def call_both(*arguments, **keywords):

@@ -104,7 +104,7 @@ class SteadyLoad:
 class StallClient:
     """It connects to any running process, as it would through a load balancer."""
 
-    def __init__(self, load, request):
+    def __init__(self, load, request, first_process=None):
         self.receipt = self.token_time = None
         self.longest_stall_seconds = 0.0
         self.is_finished = self.is_rejected = self.is_away = False
@@ -114,7 +114,7 @@ class StallClient:
         self._cursor = -1
         is_resuming = load.random.random() < load.resuming_client_share
         self._leave_offset = load.random.randrange(request.answer_length) if is_resuming else None
-        self._connect()
+        self._connect(first_process)
 
     def receive_data(self, data):
         counts, now = self._load.counts, self._events.now
@@ -150,8 +150,7 @@ class StallClient:
         self._close()
         self._events.schedule(delay_seconds, self._connect)
 
-    def _connect(self):
-        process = None
+    def _connect(self, process=None):
         while process is None or not process.machine.is_running:
             process = self._load.random.choice(list(self._load.cluster.network.processes.values()))
         self.connection, self.is_away = _Connection(self, process), False

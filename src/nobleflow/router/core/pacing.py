@@ -5,11 +5,14 @@ and a frame for each peer in each tick would overload the processes that took ov
 gets fewer frames too.
 """
 
+from itertools import groupby
 from math import inf
+from typing import cast
 
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView
+from nobleflow.dataplane.batches import RunBatch
 from nobleflow.journal.messages import Heartbeat, HeartbeatReply
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.timeouts import MAX_FRAME_WAIT_SECONDS, RENEWAL_INTERVAL_SECONDS
@@ -91,8 +94,24 @@ class FramePacer:
         else:
             self._next_send_times.pop(process_id, None)
         messages = self._waiting_batches.pop(process_id)
-        if process_id not in self._neighbor_ids and (types := _TOKEN_TYPES.intersection(map(type, messages))):
+        types = list(map(type, messages))
+        if types.count(RelayRuns) > 1:
+            messages = _merge_runs(messages)
+        if process_id not in self._neighbor_ids and not _TOKEN_TYPES.isdisjoint(types):
             self._token_times[process_id] = self._tick_started_at
             if self._token_interval_seconds and RelayRuns in types:
                 messages.append(NoRuns())  # The receiver must not wait for runs in its next tick.
         return messages
+
+
+def _merge_runs(messages: list[Struct]) -> list[Struct]:
+    """A batch costs its leader as much as a hundred runs, and after a takeover each stream's backlog is one."""
+    merged_messages: list[Struct] = []
+    for message_type, group in groupby(messages, type):
+        if message_type is RelayRuns:
+            batches = [cast(RelayRuns, message).batch for message in group]
+            runs, token_ids = [batch.runs for batch in batches], [batch.token_ids for batch in batches]
+            merged_messages.append(RelayRuns(RunBatch(bytearray().join(runs), bytearray().join(token_ids))))
+        else:
+            merged_messages += group
+    return merged_messages

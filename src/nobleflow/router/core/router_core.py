@@ -228,6 +228,7 @@ class RouterCore:
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
         self._is_secret_missing = self._alternates_reads = False
+        self._is_reply_scheduled = False
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: set[ProcessId] = set()
@@ -263,10 +264,18 @@ class RouterCore:
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = now = self._clock.monotonic()
         self._heard_peer_ids.add(sender_id)
+        if not self._is_reply_scheduled:
+            self._is_reply_scheduled = True
+            self._host.call_later(0, self._send_replies)
         self._dispatch_messages(sender_id, messages)
         if messages and type(tick_time := messages[-1]) is TickTime:
             self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now)
             self._ticks.record_frame(sender_id, tick_time, messages)
+        self._deliver_local_messages()
+
+    def _send_replies(self) -> None:
+        """The frames of one pass of the event loop share their replies, so a saturated process sends fewer frames."""
+        self._is_reply_scheduled = False
         self._send_messages()
 
     def handle_link_reset(self, process_id: ProcessId) -> None:
@@ -277,6 +286,8 @@ class RouterCore:
         if process_id not in self._heard_peer_ids:
             return  # A failed redial. Only a message from a peer attaches a job or a lease to it.
         self._heard_peer_ids.remove(process_id)
+        self._send_messages()  # An election must end before the searches of the peer's clients and workers arrive.
+        self._outbox.leader_hints.remove_process(process_id)
         self._registry.handle_link_reset(process_id, now)
         self._reader_registry.handle_link_reset(process_id, now)
         for stream in list(self._streams.values()):
@@ -609,6 +620,7 @@ class RouterCore:
             elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:
+                self._outbox.leader_hints.record_leader(message.segment_id, sender_id, now)
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
             elif message_type not in (NoRuns, TickTime):

@@ -11,6 +11,7 @@ from functools import partial
 from itertools import count
 from random import Random
 
+from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import LedgerPort
@@ -74,6 +75,7 @@ class QueryTable:
         if leader_id is None:
             self._start_lookup(query)
         else:
+            query.retry_at = query.started_at + HINTED_ANSWER_SECONDS
             self._outbox.send(leader_id, message)
             self._outbox.request_proposal()  # The stream may be stalled, so this does not wait for the tick.
 

@@ -72,6 +72,7 @@ class Reader:
         "_challenge",
         "_context",
         "_held_update",
+        "_is_checking_deletion",
         "_is_paused",
         "_is_replay_granted",
         "_output",
@@ -100,6 +101,7 @@ class Reader:
         self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
+        self._is_checking_deletion = False
         self._challenge: float | None = None
         self._answered_challenge: float | None = None
         self.is_caller = False
@@ -145,6 +147,9 @@ class Reader:
         if self.lease is not None and not self.is_closed:
             request = self._build_request(self._context.leases.start_renewal(self.lease))
             self.lease.send_renewal(self._context.outbox, request, now)
+            # This saves a round trip to a new leader. A caller's stream may not be accepted, and would not be found.
+            if self.lease.hinted_id is not None and self._wallet_id is not None and not self.is_caller:
+                self._start_deletion_check(self._wallet_id, self.lease.hinted_id)
 
     def request_backlog_part(self, now: float) -> None:
         self._is_replay_granted = True
@@ -204,15 +209,18 @@ class Reader:
         lease = self.lease
         if lease is None or lease.source_id not in (source_id, None):
             return
-        self._context.leases.confirm_lease(lease, source_id, update.granted_id, now)
+        self._context.leases.confirm_lease(lease, source_id, update.granted_id, now, is_leader=update.end is None)
         is_withdrawn = update.end is not None and update.end.is_withdrawn
         if self.check_deletion and update.info and update.info.receipt == self._receipt and not is_withdrawn:
-            is_checking, self._held_update = self._held_update is not None, update
-            if not is_checking:
-                leader_id = None if update.end else source_id
-                self.check_deletion(self._receipt, update.info.wallet_id, leader_id, self._finish_deletion_check)
+            self._held_update = update
+            self._start_deletion_check(update.info.wallet_id, None if update.end else source_id)
         else:
             self._apply_update(update, now)
+
+    def _start_deletion_check(self, wallet_id: str, leader_id: ProcessId | None) -> None:
+        if self.check_deletion and not self._is_checking_deletion:
+            self._is_checking_deletion = True
+            self.check_deletion(self._receipt, wallet_id, leader_id, self._finish_deletion_check)
 
     def _finish_deletion_check(self, error: RequestError | None) -> None:
         update, self._held_update, self.check_deletion = self._held_update, None, None

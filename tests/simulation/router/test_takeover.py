@@ -1,0 +1,148 @@
+"""A takeover costs the remaining members few messages, and waits for no tick."""
+
+from collections import Counter
+
+import pytest
+
+from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
+from nobleflow.cluster.reachability import Probe
+from nobleflow.dataplane.batches import RUN_BYTES
+from nobleflow.journal.messages import VoteRequest
+from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.router.core import router_core
+from nobleflow.scheduling.messages import RelayRuns
+from nobleflow.streams.messages import Query, Subscribe
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.responses import Response
+from tests.simulation.cluster.routers import RouterProcess
+from tests.simulation.stored_streams import query_stream
+
+STREAM_COUNT = 4
+
+
+class Scenario:
+    """Six busy routers, and streams of one segment whose workers are on a router that is no member of it."""
+
+    def __init__(self, monkeypatch):
+        monkeypatch.setattr(router_core, "compute_batching_share", lambda stream_count: 1.0)
+        cluster = self.cluster = SimulatedCluster(router_count=6).start()
+        self.leader = cluster.routers[0].processes[0]
+        cluster.advance_time(1.5)
+        segment, _ = self.leader.core._allocator.allocate_receipt("wallet", self.leader.machine.monotonic())
+        segment.count_allocated_receipt(-1)
+        member_ids = self.leader.core.journal.find_members(segment.segment_id)
+        self.successor, self.follower = (cluster.network.processes[key] for key in member_ids[1:])
+        self.outsider = next(item for item in cluster.list_processes() if item.info.process_id not in member_ids)
+        cluster.add_worker(router=self.outsider.router, slot_count=STREAM_COUNT + 1, decode_tokens_per_second=40)
+        cluster.advance_time(1.5)
+        self.clients = [self.open_stream(400) for _ in range(STREAM_COUNT)]
+        cluster.run_until(lambda: all(client.token_ids for client in self.clients))
+        assert {parse_receipt(client.receipt).segment_id for client in self.clients} == {segment.segment_id}
+        self.frames = []
+        """Each as its sender, its receiver and its messages."""
+
+        def record_frame(process, process_id, messages, send_messages=RouterProcess.send_messages):
+            self.frames.append((process, cluster.network.processes[process_id], messages))
+            send_messages(process, process_id, messages)
+
+        monkeypatch.setattr(RouterProcess, "send_messages", record_frame)
+
+    def open_stream(self, token_count, **fields):
+        router = self.leader.router
+        return self.cluster.open_stream(router=router, answer_length=token_count, max_tokens=token_count, **fields)
+
+    def move_client(self, client):
+        client.disconnect()
+        client.connect(self.outsider.router)
+
+    def count_receivers(self, message_type):
+        return Counter(
+            receiver for _, receiver, messages in self.frames for item in messages if type(item) is message_type
+        )
+
+
+@pytest.fixture
+def scenario(monkeypatch):
+    return Scenario(monkeypatch)
+
+
+def test_link_reset_starts_the_election_without_waiting_for_a_frame_or_a_tick(scenario):
+    scenario.successor.handle_link_reset(scenario.leader.info.process_id)
+
+    assert scenario.count_receivers(VoteRequest)[scenario.follower] == 1
+
+
+def test_readers_ask_only_the_announced_leader_and_check_for_a_deletion_in_the_same_frame(scenario):
+    for client in scenario.clients:
+        client.disconnect()
+    scenario.leader.router.kill()
+    scenario.cluster.advance_time(0.15)
+    scenario.frames.clear()
+
+    for client in scenario.clients:
+        client.connect(scenario.outsider.router)
+    scenario.cluster.advance_time(0.1)
+
+    assert {client.response.status for client in scenario.clients} == {200}
+    assert scenario.count_receivers(Query) == {scenario.successor: STREAM_COUNT}
+    assert set(scenario.count_receivers(Subscribe)) == {scenario.successor}
+    for _, _, messages in scenario.frames:
+        first_requests = [item for item in messages if type(item) is Subscribe and item.is_searching]
+        assert [item.receipt for item in first_requests] == [item.receipt for item in messages if type(item) is Query]
+
+
+@pytest.mark.parametrize(("is_power_loss", "max_seconds"), [(False, HINTED_ANSWER_SECONDS / 2), (True, 0.9)])
+def test_reader_finds_the_successor_of_a_hinted_leader(scenario, is_power_loss, max_seconds):
+    first, second, *_ = scenario.clients
+    scenario.move_client(first)
+    scenario.cluster.advance_time(0.05)
+    scenario.leader.kill(is_power_loss=is_power_loss)
+    scenario.cluster.advance_time(0.005)
+
+    scenario.move_client(second)
+    scenario.cluster.advance_time(max_seconds)
+
+    assert second.response.status == 200
+
+
+def test_hinted_leader_does_not_serve_a_deleted_stream(scenario):
+    cluster, deleted = scenario.cluster, scenario.open_stream(5, api="responses")
+    cluster.run_until(lambda: deleted.is_finished)
+    assert query_stream(cluster, scenario.leader.router, deleted, deletes=True) == "not_found"
+    scenario.move_client(scenario.clients[0])
+    cluster.advance_time(0.05)
+    scenario.frames.clear()
+
+    request = deleted.request.encode_read(deleted.receipt, -1)
+    response = Response(scenario.outsider, request, handle_update=lambda _: None)
+    cluster.run_until(lambda: response.status)
+
+    assert response.status == 404
+    assert set(scenario.count_receivers(Subscribe) + scenario.count_receivers(Query)) == {scenario.leader}
+
+
+def test_backlogs_of_streams_that_resume_together_reach_the_leader_as_one_batch(scenario):
+    for client in scenario.clients:
+        client.disconnect()
+    scenario.cluster.advance_time(0.5)
+    scenario.frames.clear()
+
+    for client in scenario.clients:
+        client.connect(scenario.leader.router)
+    scenario.cluster.advance_time(0.05)
+
+    batches = [item.batch for _, _, messages in scenario.frames for item in messages if type(item) is RelayRuns]
+    [backlog] = [batch for batch in batches if len(batch.token_ids) // 4 > 15]
+    assert len(backlog.runs) >= STREAM_COUNT * RUN_BYTES
+
+
+def test_frames_that_arrive_together_get_one_reply(scenario):
+    for _ in range(3):
+        scenario.follower.core.receive_messages(scenario.outsider.info.process_id, [Probe(is_reply=False)])
+    scenario.cluster.advance_time(0.002)
+
+    assert [
+        messages.count(Probe(is_reply=True))
+        for _, receiver, messages in scenario.frames
+        if receiver is scenario.outsider
+    ] == [3]
