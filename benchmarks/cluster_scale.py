@@ -7,7 +7,7 @@ in that storm. Each phase prints one line of JSON, whose rates are per process a
 seed. 280 workers carry about 540 streams. See journal/cells.md.
 
 That load takes about a CPU second for each process and simulated second. For larger clusters, use `--workers 10
---emulated-workers 280`: each process then has the tick, the open segments and the resuming clients of the full load,
+--emulated-workers 280`: each process then has the tick and the resuming clients of the full load,
 which cause nearly all of its frames, but few of the other streams.
 """
 
@@ -21,7 +21,6 @@ from statistics import mean, quantiles
 from nobleflow.router.core import router_core
 from nobleflow.router.core.config import CoreConfig
 from nobleflow.router.core.load import compute_batching_share
-from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.steady_load import SteadyLoad
 
@@ -102,7 +101,6 @@ class ScaleRun:
     def _emulate_load(self, factor):
         self.load.resuming_client_share *= factor
         router_core.compute_batching_share = lambda stream_count: compute_batching_share(factor * stream_count)
-        segment_allocator.STREAMS_PER_OPEN_SEGMENT = int(segment_allocator.STREAMS_PER_OPEN_SEGMENT / factor)
 
     def _compute_peak_frame_rates(self, seconds):
         """These count the received frames too."""

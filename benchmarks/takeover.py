@@ -15,7 +15,6 @@ from collections import Counter
 from benchmarks.cluster_scale import print_stalls
 from nobleflow.router.core import router_core
 from nobleflow.router.core.load import compute_batching_share
-from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster import capacity
 from tests.simulation.cluster.steady_load import StallClient, SteadyLoad
 
@@ -79,12 +78,11 @@ def main():
     parser.add_argument("--routers", type=int, default=48)
     parser.add_argument("--streams", type=int, default=1000)
     parser.add_argument("--utilization", type=float, default=0.6, help="of every process, before the kill")
-    parser.add_argument("--open-segments", type=int, default=segment_allocator.MAX_OPEN_SEGMENTS)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     logging.disable()
     gc.disable()
-    capacity.STREAM_WEIGHT, segment_allocator.MAX_OPEN_SEGMENTS = 1, options.open_segments
+    capacity.STREAM_WEIGHT = 1
     router_core.compute_batching_share = lambda _: compute_batching_share(options.streams)
     router_core.rebalance_workers = lambda *_: None
     cluster, clients = start_load(options)

@@ -1,8 +1,5 @@
 """Clusters of several neighborhoods, in which most workers, readers and spare connections are far from the leader."""
 
-from unittest.mock import patch
-
-from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.liveness import LivenessMonitor
 from tests.simulation.cluster.workloads import add_small_worker, build_cluster, start_random_client
@@ -12,7 +9,7 @@ SHAPES = [(20, 1), (10, 2), (6, 4), (6, [8, 4, 2, 2, 1, 1])]
 
 
 def run_large_cluster(random):
-    """Any faults. With so few streams, a process opens several segments only if the threshold is lowered."""
+    """Any faults."""
     cluster = build_cluster(random, SHAPES, zone_count=random.choice([1, 2, 3]))
     for _ in range(random.choice([2, 6, 30])):
         add_small_worker(cluster)
@@ -24,7 +21,6 @@ def run_large_cluster(random):
         cluster.events.schedule(random.uniform(0, LOAD_SECONDS), random.choice(faults))
     for _ in range(random.randint(10, 40)):
         cluster.events.schedule(random.uniform(0, LOAD_SECONDS), start_random_client, cluster)
-    with patch.object(segment_allocator, "STREAMS_PER_OPEN_SEGMENT", 1):
-        cluster.advance_time(LOAD_SECONDS)
+    cluster.advance_time(LOAD_SECONDS)
     cluster.run_until(lambda: not injector.active_fault_count)
     return cluster

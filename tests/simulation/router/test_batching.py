@@ -121,11 +121,9 @@ def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monk
     assert round(len(review_times) / len(busy_cluster.routers) / 10) == 4
 
 
-@pytest.mark.parametrize(("streams_per_segment", "expected_segment_count"), [(1, 4), (100, 2)])
-def test_leader_with_four_open_segments_keeps_each_twice_as_long(
-    monkeypatch, streams_per_segment, expected_segment_count
-):
-    monkeypatch.setattr(segment_allocator, "STREAMS_PER_OPEN_SEGMENT", streams_per_segment)
+@pytest.mark.parametrize(("busy_stream_count", "expected_segment_count"), [(4, 1), (100, 2)])
+def test_busy_leader_keeps_its_segment_open_twice_as_long(monkeypatch, busy_stream_count, expected_segment_count):
+    monkeypatch.setattr(segment_allocator, "BUSY_STREAM_COUNT", busy_stream_count)
     cluster = SimulatedCluster(router_count=5, config=CoreConfig(segment_duration_seconds=2)).start()
     for _ in range(8):
         cluster.add_worker(slot_count=5)
@@ -135,8 +133,6 @@ def test_leader_with_four_open_segments_keeps_each_twice_as_long(
         clients = [cluster.open_stream(router=cluster.routers[0], answer_length=900, max_tokens=900) for _ in range(4)]
         cluster.advance_time(3)
         return {parse_receipt(client.receipt).segment_id for client in clients}
-
-    open_streams()
 
     assert len(open_streams() | open_streams()) == expected_segment_count
 

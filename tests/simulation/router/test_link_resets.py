@@ -1,7 +1,6 @@
 """The death of a peer costs each survivor little."""
 
 from nobleflow.scheduling.handoff import Handoff
-from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.cluster import SimulatedCluster
 
 
@@ -20,22 +19,3 @@ def test_link_reset_reaches_the_streams_of_that_peer_once(monkeypatch):
         leader.processes[0].handle_link_reset(lender.processes[0].info.process_id)
 
     assert len(reset_handoffs) == 1
-
-
-def test_streams_of_a_busy_leader_go_to_four_survivors_in_equal_parts(monkeypatch):
-    monkeypatch.setattr(segment_allocator, "STREAMS_PER_OPEN_SEGMENT", 1)
-    cluster = SimulatedCluster(router_count=9).start()
-    leader, *survivors = cluster.routers
-    for _ in range(12):
-        cluster.add_worker(slot_count=4)
-    cluster.advance_time(1.5)
-    for _ in range(32):
-        cluster.open_stream(router=leader, answer_length=150)
-        cluster.advance_time(0.05)
-
-    leader.kill()
-    cluster.advance_time(1)
-
-    stream_counts = [router.processes[0].core.get_load().stream_count for router in survivors]
-    assert sum(stream_counts) == 32
-    assert max(stream_counts) <= 10

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.topology import build_topology
 from nobleflow.protocol.identifiers import build_process_id
-from nobleflow.streams.segments.followers import select_follower_pairs
+from nobleflow.streams.segments.followers import select_followers
 
 
 def build_peers(process_counts, zones="a"):
@@ -29,32 +29,38 @@ def get_topology(peer, peers):
     return build_topology(peer.info, {other.info.process_id: other for other in peers if other is not peer})
 
 
-def select_pairs(peer, peers):
-    return select_follower_pairs(peer.info, get_topology(peer, peers).peers, lambda other: other.is_alive)
+def select_pair(peer, peers):
+    return select_followers(peer.info, get_topology(peer, peers).peers, lambda other: other.is_alive)
 
 
 def list_member_sets(peers):
-    return [(peer, *pair) for peer in peers if peer.is_alive for pair in select_pairs(peer, peers)]
+    return [(peer, *select_pair(peer, peers)) for peer in peers if peer.is_alive]
 
 
 @pytest.mark.parametrize(("router_count", "zones"), [(24, "a"), (15, "abc")])
-def test_four_neighbors_on_other_routers_share_the_takeovers_of_each_process(router_count, zones):
+def test_each_process_is_the_first_follower_of_one_neighbor_on_another_router(router_count, zones):
     peers = build_peers([4] * router_count, zones)
     member_sets = list_member_sets(peers)
 
     assert all(len({member.info.router_id for member in members}) == 3 for members in member_sets)
     assert all(member in get_topology(leader, peers).neighbors for leader, *pair in member_sets for member in pair)
-    assert set(Counter(members[1].info for members in member_sets).values()) == {4}
+    assert set(Counter(members[1].info for members in member_sets).values()) == {1}
 
 
 @pytest.mark.parametrize("zones", ["a", "ab", "abc"])
 @pytest.mark.parametrize("router_count", [16, 24, 32])
-def test_segments_of_a_router_are_taken_over_by_many_machines(router_count, zones):
+def test_segments_of_a_router_are_taken_over_by_different_machines(router_count, zones):
     member_sets = list_member_sets(build_peers([4] * router_count, zones))
     for index in range(router_count):
         successors = [first.info for leader, first, _ in member_sets if leader.info.router_id == f"r{index}"]
-        assert len(set(successors)) >= 14
-        assert len({info.router_id for info in successors}) >= min(router_count // 2 - 1, 8)
+        followers = {
+            info
+            for leader, *pair in member_sets
+            if leader.info.router_id == f"r{index}"
+            for info in (pair[0].info, pair[1].info)
+        }
+        assert len(followers) == 8
+        assert len({info.router_id for info in successors}) == 4 or zones == "ab"
 
 
 @pytest.mark.parametrize("zones", ["abc", "aaaaabbc"])
@@ -88,12 +94,12 @@ def test_retiring_process_is_not_chosen_while_the_rest_of_its_router_starts():
     leader, _, first, second, starting, retiring = peers = build_peers([2] * 3)
     starting.is_alive, retiring.info = False, replace(retiring.info, is_retiring=True)
 
-    assert select_pairs(leader, peers) == [(first, starting), (second, starting)]
+    assert select_pair(leader, peers) in [(first, starting), (second, starting)]
 
 
 def test_dead_router_is_the_third_member_but_never_the_second():
     own, second, third = peers = build_peers([1] * 3)
     second.is_alive = False
-    assert select_pairs(own, peers) == [(third, second)]
+    assert select_pair(own, peers) == (third, second)
     third.is_alive = False
-    assert select_pairs(own, peers) == []
+    assert select_pair(own, peers) is None

@@ -264,14 +264,17 @@ class RouterCore:
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = now = self._clock.monotonic()
         self._heard_peer_ids.add(sender_id)
-        if not self._is_reply_scheduled:
+        if self._ticks.tick_seconds and not self._is_reply_scheduled:
             self._is_reply_scheduled = True
             self._host.call_later(0, self._send_replies)
         self._dispatch_messages(sender_id, messages)
         if messages and type(tick_time := messages[-1]) is TickTime:
             self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now)
             self._ticks.record_frame(sender_id, tick_time, messages)
-        self._deliver_local_messages()
+        if self._is_reply_scheduled:
+            self._deliver_local_messages()
+        else:
+            self._send_messages()
 
     def _send_replies(self) -> None:
         """The frames of one pass of the event loop share their replies, so a saturated process sends fewer frames."""

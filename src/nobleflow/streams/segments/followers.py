@@ -11,27 +11,14 @@ from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, 
 _NEAREST_CANDIDATE_COUNT = 3
 
 
-def select_follower_pairs(
+def select_followers(
     info: ProcessInfo, peers: Sequence[Peer], is_healthy: Callable[[Peer], bool]
-) -> list[tuple[Peer, Peer]]:
-    """Return up to four pairs of processes of two other routers, from both ends of `peers`, which is in ring order.
+) -> tuple[Peer, Peer] | None:
+    """Return processes of two other routers. The first is healthy, and takes the segment over if this process fails.
 
-    The first of a pair is healthy, and takes the segment over if this process fails. It differs in every pair.
+    Health counts most, then a zone that the segment lacks, then the order of `peers`, which is that of the ring.
     """
     candidates = [peer for peer in peers if peer.info.router_id != info.router_id and not peer.info.is_retiring]
-    pairs: dict[ProcessId, tuple[Peer, Peer]] = {}
-    for nearest_first in (candidates, candidates[::-1]):
-        if pair := _select_pair(info, nearest_first, is_healthy):
-            for first, second in (pair, pair[::-1]):
-                if is_healthy(first):
-                    pairs.setdefault(first.info.process_id, (first, second))
-    return list(pairs.values())
-
-
-def _select_pair(
-    info: ProcessInfo, candidates: list[Peer], is_healthy: Callable[[Peer], bool]
-) -> tuple[Peer, Peer] | None:
-    """Health counts most, then a zone that the segment lacks, then the order."""
 
     def find_peer(is_usable: Callable[[Peer], bool], *zones: str) -> Peer | None:
         other_zones_first = chain((peer for peer in candidates if peer.info.zone not in zones), candidates)
