@@ -47,6 +47,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Kernel cache](kernel-cache.md) | Starting with the right machine code from any state of the cache |
 | [Memory](memory.md) | Reference cycles, streams that never ended, holes in the heap, and what may block the event loop |
 | [Gossip topology](gossip-topology.md) | A fresh view of the cluster without a full mesh |
+| [Two followers](two-followers.md) | One open segment for each process, and where a takeover's time goes |
 | [Cells](cells.md) | A process's cost in a large cluster: overlapping neighbors against disjoint cells |
 
 | Replicated journal | |

@@ -72,6 +72,13 @@ def test_link_reset_starts_the_election_without_waiting_for_a_frame_or_a_tick(sc
     assert scenario.count_receivers(VoteRequest)[scenario.follower] == 1
 
 
+def test_first_follower_takes_over_all_streams(scenario):
+    scenario.leader.router.kill()
+    scenario.cluster.advance_time(0.1)
+
+    assert scenario.successor.core.get_load().stream_count == STREAM_COUNT
+
+
 def test_readers_ask_only_the_announced_leader_and_check_for_a_deletion_in_the_same_frame(scenario):
     for client in scenario.clients:
         client.disconnect()
@@ -141,8 +148,5 @@ def test_frames_that_arrive_together_get_one_reply(scenario):
         scenario.follower.core.receive_messages(scenario.outsider.info.process_id, [Probe(is_reply=False)])
     scenario.cluster.advance_time(0.002)
 
-    assert [
-        messages.count(Probe(is_reply=True))
-        for _, receiver, messages in scenario.frames
-        if receiver is scenario.outsider
-    ] == [3]
+    reply_counts = [messages.count(Probe(is_reply=True)) for _, _, messages in scenario.frames]
+    assert list(filter(None, reply_counts)) == [3]
