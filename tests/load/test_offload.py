@@ -38,9 +38,10 @@ class ScriptedWorker:
         cache = ContextCache(host_token_count=3000, save_tokens_per_second=9000, restore_tokens_per_second=20_000)
         shared = {"clock": self, "timers": self._timers}
         self._generator = (LendingGenerator if offloads else PlainGenerator)(
-            GeneratorProfile("model", "fingerprint", slot_count, *speeds, 512, **extra_slots),
+            GeneratorProfile(
+                "model", "fingerprint", slot_count, *speeds, 512, shared_context_tokens=1200 * slot_count, **extra_slots
+            ),
             cache=cache if has_cache else None,
-            slot_token_count=1200,
             random=Random(seed),
             record_job=self.records.append,
             **shared,

@@ -76,6 +76,8 @@ class WorkerRow(TableRow):
     idle_slot_count: Int32
     standby_count: Int32
     has_free_standby_slot: bool
+    extra_token_count: Int32
+    gaps_per_second: float
 
 
 @compile_helper

@@ -84,6 +84,9 @@ class Hello(Frame, tag="hello"):
     """One router's permanent refusal does not end it, so it may be told of routers that lack its model."""
     answers_stopped_jobs: bool = False
     """It answers the `Prepare` of a long request even after `Stop`."""
+    extra_sequence_count: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
+    """Further jobs that it accepts if the prompts plus `max_tokens` of all its streams fit `shared_context_tokens`."""
+    shared_context_tokens: Count = 0
 
 
 class Accepted(Frame, tag="accepted"):

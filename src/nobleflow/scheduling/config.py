@@ -36,23 +36,27 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     # before its first one is late.
     warm_standbys: Literal["never", "during_losses", "always"] = "during_losses"
     """When a second worker prefills the streams whose handoff would be slow. Only `never` leaves standby slots idle."""
-    warm_standby_seconds: PositiveSeconds = 0.66
+    warm_standby_seconds: PositiveSeconds = 0.53
     """A stream gets a warm standby from this prefill time on the fastest workers. Long typical prompts raise it."""
+    long_stall_seconds: PositiveSeconds = 2.0
+    """From this prefill time on the fastest workers, a stream gets a warm standby also while few workers leave."""
     usual_loss_share_per_minute: Share = 0.005
     """The share of workers that leave in a minute on a calm day. Clearly more losses start warm standbys."""
     interference_limit: bool = True
     """Place new streams by predicted time to first token, and apply max_interference_seconds."""
     slow_worker_replacement: bool = True
     """Replace a live worker that has become far slower than its pool."""
-    reserve_share: Share = 0.005
+    reserve_share: Share = 0.004
     """The share of workers, quickest for a long handoff first, that new streams use last."""
     headroom_share: Share = 0.03
     """The share of slots that admission leaves free for handoffs."""
     fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.65
     """The shortest stall at which a late worker is replaced; 10% less during losses. Less costs volunteers more pay."""
-    handoff_target_seconds: PositiveSeconds = 0.3
+    priority_fence_delay_seconds: Annotated[float, Meta(ge=0, le=3)] = 0.45
+    """The same for a stream with the priority tier, if it is less."""
+    handoff_target_seconds: PositiveSeconds = 0.27
     """A handoff takes the slowest worker that is predicted to respond within this time."""
-    comparison_threshold_seconds: PositiveSeconds = 0.47
+    comparison_threshold_seconds: PositiveSeconds = 0.42
     """If a handoff is predicted to take longer, the neighboring pools are asked for a quicker worker."""
     max_interference_seconds: PositiveSeconds = 0.18
     """The longest prefill chunk that a job should impose on a worker's other streams."""

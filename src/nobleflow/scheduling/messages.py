@@ -78,6 +78,10 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """No pool had a slot for an accepted stream, so it may take one that a worker has declared beyond its limit."""
     needs_proven_worker: bool = False
     """Other workers gave empty answers, so the first round asks only for one whose last answer was not empty."""
+    max_context_token_count: int = 0
+    """The prompt plus `max_tokens`, which an extra sequence must fit. A router of release 0.5.0 leaves it 0."""
+    is_priority: bool = False
+    """The stream has the priority tier, so it gets a warm standby whatever its length."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):

@@ -73,7 +73,9 @@ class GeneratorProfile(Struct, frozen=True):
     prefill_chunk_tokens: int
     standby_slot_count: int = 0
     extra_sequence_count: int = 0
-    """Jobs beyond the slots, which the generator refuses if its memory is short. Hello does not declare them."""
+    """Jobs beyond the slots, which the generator refuses if its memory is short."""
+    shared_context_tokens: int = 0
+    """The memory of all slots together, which extra sequences share."""
 
 
 class GeneratorListener(Protocol):

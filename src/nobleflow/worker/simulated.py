@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest, compute_prefill_work, count_prefill_tokens
+from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work, count_prefill_tokens
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_cache import CacheHit, ContextCache
@@ -77,12 +77,8 @@ class SimulatedGenerator:
         get_answer_length: Callable[[GenerationRequest], int] = get_default_answer_length,
         record_job: Callable[[SimulatedJob], None] = lambda _: None,
         cache: ContextCache | None = None,
-        slot_token_count: int = SIMULATED_MODEL.context_tokens,
     ) -> None:
-        """`get_answer_length` must depend on the prompt alone. `record_job` receives each job when it is removed.
-
-        Extra sequences share the memory of the slots, which is `slot_token_count` tokens each.
-        """
+        """`get_answer_length` must depend on the prompt alone. `record_job` receives each job when it is removed."""
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
@@ -94,7 +90,6 @@ class SimulatedGenerator:
         self._get_answer_length = get_answer_length
         self._record_job = record_job
         self._cache = cache
-        self._slot_token_count = slot_token_count
         self._listener: GeneratorListener
         self._jobs: dict[Job, SimulatedJob] = {}
         self._prefilling: list[SimulatedJob] = []
@@ -207,7 +202,7 @@ class SimulatedGenerator:
 
     def _count_unused_tokens(self) -> int:
         used_count = sum(map(_count_current_tokens, self._list_slot_jobs()))
-        return self.profile.slot_count * self._slot_token_count - used_count
+        return self.profile.shared_context_tokens - used_count
 
     def _has_memory_for(self, new_job: Job) -> bool:
         jobs = self._list_slot_jobs()
@@ -216,7 +211,7 @@ class SimulatedGenerator:
         if new_job.is_standby:
             return new_job.context_token_count <= self._count_unused_tokens()
         reserved_count = sum(job.prompt_token_count + job.max_tokens for job in (*jobs, new_job) if not job.is_standby)
-        return reserved_count <= self.profile.slot_count * self._slot_token_count
+        return reserved_count <= self.profile.shared_context_tokens
 
     def _has_extra_standby(self) -> bool:
         if not self.profile.extra_sequence_count:

@@ -31,9 +31,12 @@ def summarize_runs(results):
             100 * counts["remote_others"] / (counts["remote_others"] + counts["local_others"]), 1
         ),
         "rejected_percent": round(100 * counts["overloaded"] / counts["requests"], 2),
-        "interrupted": counts["no_replacement"],
+        "interrupted": counts["interrupted"],
+        "requests": counts["requests"],
         "discarded_percent": round(100 * counts["discarded_seconds"] / counts["worker_seconds"], 1),
         "handoffs": counts["handoffs"],
+        "false_handoffs": counts["false_handoffs"],
+        "unpaid_tokens": counts["unpaid_tokens"],
         "flood_accepted": counts["flood_accepted"],
     }
     for name, values in sorted(samples.items()):

@@ -5,6 +5,7 @@ import json
 import logging
 import pkgutil
 from collections import Counter, defaultdict
+from itertools import pairwise
 from math import inf
 
 import msgspec
@@ -38,7 +39,9 @@ class FleetClient:
         self._run, self._events, self.plan = run, run.cluster.events, plan
         self.receipt = self.outcome = self.first_token_at = self.ended_at = self._token_at = None
         self.token_count = self.stall_seconds = 0
-        self.fault_names = set()
+        self.fault_names, self.dropped_worker_ids = set(), set()
+        self.writers = []
+        """The epoch, the start offset and the worker's id of each job that has ended."""
         self.behaviour = BEHAVIOURS[plan.behaviour_index]
         self._leave_offset = plan.trigger_offset if self.behaviour in ("resume", "abandon", "cancel") else inf
         prompt = GenerationRequest(prompt_token_ids=[1] * plan.prompt_token_count, seed=plan.answer_token_count)
@@ -49,6 +52,7 @@ class FleetClient:
             generation_request=msgspec.msgpack.encode(prompt),
             prompt_token_estimate=plan.prompt_token_count,
             max_tokens=plan.max_tokens,
+            is_priority=plan.is_priority,
         )
         self.requested_at = self._events.now
         self._service = run.select_service()
@@ -145,16 +149,20 @@ class FleetRun:
                 counts["flood_accepted"] += client.receipt is not None
                 continue
             for name in client.fault_names - {"wifi", "warmup"}:
-                samples[name.partition("-")[0]].append(client.stall_seconds)
+                samples["priority_" * client.plan.is_priority + name.partition("-")[0]].append(client.stall_seconds)
             if "storm-onset" in client.fault_names:
                 samples["onset"].append(client.stall_seconds)
+            counts["interrupted"] += client.stall_seconds == inf
             if client.requested_at < self.measured_from:
                 continue
             counts.update(["requests", client.outcome or "open"])
+            for (_, start_offset, worker_id), (_, end_offset, next_id) in pairwise(sorted(client.writers)):
+                if worker_id != next_id and worker_id not in client.dropped_worker_ids:
+                    counts.update(false_handoffs=1, unpaid_tokens=end_offset - start_offset)
             if client.first_token_at:
                 samples["first_token"].append(client.first_token_at - client.requested_at)
                 samples["unaffected"] += [] if client.fault_names else [client.stall_seconds]
-            if client.first_token_at and client.behaviour == "normal":
+            if client.first_token_at and client.behaviour == "normal" and not client.plan.is_priority:
                 # An open stream is extrapolated, because leaving it out would favour slow policies.
                 seconds = (client.ended_at or self.cluster.events.now) - client.first_token_at
                 seconds *= client.plan.answer_token_count / client.token_count
@@ -173,6 +181,8 @@ class FleetRun:
                 seconds, job = state.prefill_seconds + state.decode_seconds, state.job
                 self._worker_seconds.update(worker_seconds=seconds, discarded_seconds=0 if job.epoch else seconds)
                 self._counts["handoffs"] += job.epoch > 1
+                if job.epoch and (client := self.clients_by_receipt.get(job.receipt)):
+                    client.writers.append((job.epoch, len(job.prefix_token_ids), worker.worker_id))
             for records in (worker.simulated_jobs, worker.removed_jobs, worker.claim_results):
                 records.clear()
 
@@ -190,14 +200,17 @@ class FleetRun:
             chunk_tokens=self.workload.fleet.prefill_chunk_tokens,
         )
         worker.profile = worker.generator.profile = replace(
-            worker.profile, standby_slot_count=worker_class.standby_slots
+            worker.profile,
+            standby_slot_count=worker_class.standby_slots,
+            extra_sequence_count=self.workload.fleet.extra_sequences,
+            shared_context_tokens=worker_class.slots * self.workload.requests.context_tokens,
         )
         worker.max_slots = DEFAULT_MAX_SLOTS
         return worker
 
     def _start_fault(self, worker, event):
         events, seconds = self.cluster.events, event.end_time - event.start_time
-        self._mark_streams(worker, event.fault.name)
+        self._mark_streams(worker, event.fault)
         if isinstance(event.fault, WorkerOutage):
             worker.outage_until = events.now + seconds
         elif isinstance(event.fault, WorkerSlowdown):
@@ -215,8 +228,8 @@ class FleetRun:
         else:
             raise ValueError(f"the fault kind={event.fault.kind} is not simulated")
 
-    def _mark_streams(self, worker, fault_name):
-        seconds = self.cluster.events.now - self.measured_from
+    def _mark_streams(self, worker, fault):
+        fault_name, seconds = fault.name, self.cluster.events.now - self.measured_from
         if seconds < 0:
             fault_name = "warmup"
         elif fault_name == "storm" and seconds < ONSET_SECONDS:
@@ -224,6 +237,8 @@ class FleetRun:
         for job in worker.agent.jobs.values():
             if job.epoch and job.holds_slot and (client := self.clients_by_receipt.get(job.receipt)):
                 client.fault_names.add(fault_name)
+                if isinstance(fault, WorkerDrop):
+                    client.dropped_worker_ids.add(worker.worker_id)
 
 
 def run_seed(options, seed):

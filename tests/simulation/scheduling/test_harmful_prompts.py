@@ -3,6 +3,7 @@
 import pytest
 
 from nobleflow.protocol.worker import Hello, Refused
+from nobleflow.router.core.config import CoreConfig
 from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.billing_scenarios import OTHER_WALLET_ID
@@ -67,7 +68,7 @@ def test_workers_that_vanish_with_a_prompt_do_not_fail_it():
 
 
 def test_prompt_that_takes_long_to_tokenize_is_served_by_its_first_worker():
-    cluster = SimulatedCluster().start(20)
+    cluster = SimulatedCluster(config=CoreConfig(warm_standbys="never")).start(20)
     affected_workers = replace_long_preparations(
         cluster, lambda worker, job, prepare_job: worker.machine.call_later(3.2, prepare_job, job)
     )
@@ -143,7 +144,7 @@ def test_long_prompts_that_wait_for_a_permit_leave_a_slot_for_another_wallet():
 
 
 def test_valid_long_prompts_are_not_interrupted_while_they_wait_for_each_other():
-    cluster = SimulatedCluster().start(20)
+    cluster = SimulatedCluster(config=CoreConfig(warm_standbys="never")).start(20)
     affected_workers = replace_long_preparations(
         cluster, lambda worker, job, prepare_job: worker.machine.call_later(2, prepare_job, job)
     )

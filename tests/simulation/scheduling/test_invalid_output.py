@@ -105,9 +105,9 @@ def test_fenced_writer_stays_closed_when_it_is_enabled_again():
 
 
 def create_small_context_cluster(worker_count):
-    return SimulatedCluster(config=CoreConfig(models=(replace(SIMULATED_MODEL, context_tokens=4096),))).start(
-        worker_count
-    )
+    """A standby that overstates its prompt never reports the end of its prefill, which would be a second fault."""
+    config = CoreConfig(models=(replace(SIMULATED_MODEL, context_tokens=4096),), warm_standbys="never")
+    return SimulatedCluster(config=config).start(worker_count)
 
 
 @pytest.mark.parametrize("has_messages", [False, True])

@@ -162,14 +162,43 @@ def test_new_streams_prefer_the_worker_that_was_measured_to_decode_faster():
     assert start_stream(cluster, prompt_length=20)[1] is fast_worker
 
 
-@pytest.mark.parametrize(("warm_standbys", "expected_worker_count"), [("never", 4), ("always", 2)])
 @pytest.mark.usefixtures("single_pool")
-def test_new_streams_leave_workers_empty_only_while_standbys_need_slots(warm_standbys, expected_worker_count):
-    cluster = create_cluster(4, warm_standbys, slot_count=3, decode_tokens_per_second=400)
+def test_new_streams_spread_over_equal_workers():
+    cluster = create_cluster(4, slot_count=3, decode_tokens_per_second=400)
     for _ in range(4):
         start_stream(cluster, token_count=1, prompt_length=20)
 
-    assert len({cluster.get_assigned_worker(client) for client in cluster.clients}) == expected_worker_count
+    assert len({cluster.get_assigned_worker(client) for client in cluster.clients}) == 4
+
+
+@pytest.mark.parametrize(("warm_standbys", "expected_standby_count"), [("during_losses", 1), ("never", 0)])
+def test_long_context_has_a_standby_before_its_first_token_on_a_calm_day(warm_standbys, expected_standby_count):
+    cluster = create_cluster(warm_standbys=warm_standbys)
+    open_stream(cluster, prompt_length=5000)
+    cluster.advance_time(0.24)
+
+    assert len(list_standbys(cluster)) == expected_standby_count
+
+
+def test_context_that_grows_long_gets_a_standby_on_a_calm_day():
+    cluster = create_cluster(warm_standbys="during_losses", decode_tokens_per_second=400)
+    client = cluster.open_stream(router=cluster.routers[0], prompt_length=20, answer_length=9000, max_tokens=9000)
+    cluster.run_until(lambda: len(client.token_ids) > 2000)
+    assert not list_standbys(cluster)
+
+    cluster.run_until(lambda: len(client.token_ids) > 4500, timeout_seconds=20)
+
+    assert len(list_standbys(cluster)) == 1
+
+
+@pytest.mark.usefixtures("single_pool")
+def test_huge_context_gets_no_standby_that_would_slow_another_stream_for_long():
+    cluster = create_cluster(warm_standbys="during_losses")
+    start_stream(cluster, prompt_length=20)
+    open_stream(cluster, prompt_length=30_000)
+    cluster.advance_time(3)
+
+    assert not list_standbys(cluster)
 
 
 @pytest.mark.usefixtures("single_pool")
@@ -231,7 +260,7 @@ def test_new_stream_leaves_the_last_slot_of_the_fastest_worker_to_a_handoff():
 def test_short_handoff_in_a_burst_leaves_the_fast_worker_free(monkeypatch, lost_worker_count, expects_fast_worker):
     monkeypatch.setattr(history, "MIN_IDLE_CONNECTION_SECONDS", 0)
     cluster = create_cluster(worker_count=1, warm_standbys="never")
-    client, worker = start_stream(cluster, prompt_length=700)
+    client, worker = start_stream(cluster, prompt_length=600)
     fast_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=6000)
     _, *idle_workers = [cluster.add_worker(router=cluster.routers[0]) for _ in range(1 + lost_worker_count)]
     for router in 8 * cluster.routers[1:]:

@@ -23,14 +23,13 @@ class CachingWorker:
         self.time, self.records = VirtualTime(), {}
         shared = {"clock": self.time, "timers": self.time, "random": Random(1)}
         generator = SimulatedGenerator(
-            GeneratorProfile("model", "", slot_count, 1000.0, 40.0, 512, extra_sequence_count=extra_sequence_count),
+            GeneratorProfile("model", "", slot_count, 1000.0, 40.0, 512, 0, extra_sequence_count, 1000 * slot_count),
             record_job=lambda state: self.records.__setitem__(state.job.receipt, state),
             cache=ContextCache(
                 host_token_count=host_token_count,
                 save_tokens_per_second=SAVE_SPEED,
                 restore_tokens_per_second=RESTORE_SPEED,
             ),
-            slot_token_count=1000,
             **shared,
         )
         self.agent = WorkerAgent(generator, router_urls=["ws://a"], dialer=self, **shared)

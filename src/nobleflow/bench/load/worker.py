@@ -76,6 +76,7 @@ class SimulatedWorker:
             prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
             standby_slot_count=plan.worker_class.standby_slots,
             extra_sequence_count=context.settings.workload.fleet.extra_sequences,
+            shared_context_tokens=plan.worker_class.slots * context.settings.workload.requests.context_tokens,
         )
         self._generator = MisbehavingGenerator(
             profile,
@@ -85,7 +86,6 @@ class SimulatedWorker:
             get_answer_length=lambda request: request.seed or 1,
             record_job=self._recorder.record_job,
             cache=self._create_cache(),
-            slot_token_count=context.settings.workload.requests.context_tokens,
         )
         self._agent = MisbehavingAgent(
             self._generator,

@@ -37,6 +37,7 @@ class HandoffContext:
     penalties: Penalties
     permits: PermitCoordinator
     grants: GrantTable = field(default_factory=GrantTable)
+    next_standby_review_at: float = -inf
 
 
 class SlotQuery(NamedTuple):
@@ -237,6 +238,8 @@ class Candidates:
             and not self._has_only_worker(primary),
             slack_seconds=slack_seconds,
             needs_proven_worker=is_needed and self.attempts.needs_proven_worker,
+            max_context_token_count=stream.prompt_token_count + stream.max_tokens,
+            is_priority=stream.request.is_priority,
         )
 
     def add_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> None:
@@ -244,7 +247,8 @@ class Candidates:
         context, config = self._context, self._context.config
         if config.predictive_handoff and self._query == SlotQuery(Priority.HANDOFF) and not self.jobs:
             # In a burst the other pools are as busy, and the slots that they offer delay their own handoffs.
-            burst_factor = context.directory.compute_burst_factor(self.pool_key, now)
+            is_priority = self._stream.request.is_priority
+            burst_factor = 1.0 if is_priority else context.directory.compute_burst_factor(self.pool_key, now)
             if offer.first_token_seconds > config.comparison_threshold_seconds * burst_factor:
                 query = SlotQuery(Priority.HANDOFF, offer.first_token_seconds - MIN_GAIN_SECONDS)
                 context.acquirer.request_quicker_slots(self.build_slot_request(query, primary))

@@ -10,9 +10,12 @@ from nobleflow.scheduling.messages import OfferSlot, Priority
 
 _MAX_LAG_SECONDS = 0.08
 """A standby is extended once the tokens that it lacks would take this long to prefill."""
+_MAX_PRIORITY_LAG_SECONDS = 0.01
 _SUSPICION_TIMEOUT_SECONDS = 1.0
 """Most late workers recover sooner than another could repeat their prefill."""
 _RETRY_SECONDS = 1.0
+_CALM_REVIEW_SECONDS = 1.0
+"""A review reads every stream. While standbys are rare, most start with their stream and need none."""
 _MAX_STARTS_PER_ROUND = 24
 _SHORT_CHUNK_FACTOR = 1.2
 """Predictions assume whole chunks. A standby is usually on a slow worker, where the time limit adds many."""
@@ -21,7 +24,7 @@ _SHORT_CHUNK_FACTOR = 1.2
 class WarmStandby:
     """Implements SlotSeeker."""
 
-    __slots__ = ("_candidates", "_context", "_primary", "_retry_at", "_stream", "job")
+    __slots__ = ("_candidates", "_context", "_is_new", "_primary", "_retry_at", "_stream", "job")
 
     def __init__(self, context: HandoffContext, stream: ManagedStream, candidates: Candidates) -> None:
         self._context = context
@@ -30,13 +33,24 @@ class WarmStandby:
         self.job: JobProxy | None = None
         self._primary: JobProxy | None = None
         """Set while it is healthy, so that the stream may get a standby."""
-        self._retry_at = -inf
+        self._retry_at, self._is_new = -inf, True
 
-    def count_unprotected_tokens(self, pool_key: str, now: float) -> int:
-        """Return the context's length if the stream could use a standby of `pool_key` now, and otherwise 0."""
+    def count_unprotected_tokens(self, pool_key: str, now: float) -> float:
+        """Return 0 unless the stream could use a standby of `pool_key` now. A priority stream counts as infinite."""
         if self.job or not self._primary or now < self._retry_at or pool_key != self._candidates.pool_key:
             return 0
-        return 0 if self._candidates.attempts.harmed_worker_ids else self._stream.context_token_count
+        if self._candidates.attempts.harmed_worker_ids:
+            return 0
+        return inf if self._stream.request.is_priority else self._stream.context_token_count
+
+    def start_if_due(self, now: float) -> None:
+        """The first attempt does not wait for `start_standbys`, so that the standby prefills beside the primary."""
+        if self._is_new:
+            self._is_new, pool_key = False, self._candidates.pool_key
+            pool = self._context.directory.local_pools.get(pool_key)
+            min_token_count = 1 if self._stream.request.is_priority else pool and pool.min_standby_tokens
+            if min_token_count and min_token_count <= self.count_unprotected_tokens(pool_key, now):
+                self.acquire_slot(now)
 
     def acquire_slot(self, now: float) -> None:
         primary = self._primary
@@ -99,15 +113,20 @@ class WarmStandby:
             self.job, self._retry_at = None, now + _RETRY_SECONDS
         elif job.report and job.is_accepted:
             missing_count = self._stream.next_offset - job.report.prefix_token_count
-            if missing_count * job.report.seconds_per_token > _MAX_LAG_SECONDS:
+            max_seconds = _MAX_PRIORITY_LAG_SECONDS if self._stream.request.is_priority else _MAX_LAG_SECONDS
+            if missing_count * job.report.seconds_per_token > max_seconds:
                 job.send_extend(now, decodes=False)
 
 
 def start_standbys(context: HandoffContext, list_standbys: Callable[[], Iterable[WarmStandby]], now: float) -> None:
-    """Ask for the standbys that this pool or a neighbor would grant, longest first. Call it a few times a second."""
+    """Ask for the standbys that this pool or a neighbor would grant, by their rank. Call it a few times a second."""
+    if is_review_due := now >= context.next_standby_review_at:
+        context.next_standby_review_at = now + _CALM_REVIEW_SECONDS
     for pool_key, pool in context.directory.local_pools.items():
+        if not (is_review_due or pool.expects_many_standbys):
+            continue
         loads = context.directory.get_neighbor_loads(pool_key).values()
-        thresholds = [pool.count_min_standby_tokens(), *(load.min_standby_tokens for load in loads)]
+        thresholds = [pool.min_standby_tokens, *(load.min_standby_tokens for load in loads)]
         if min_token_count := min(filter(None, thresholds), default=0):
             entries = [(standby.count_unprotected_tokens(pool_key, now), standby) for standby in list_standbys()]
             entries = sorted((entry for entry in entries if entry[0] >= min_token_count), key=lambda entry: -entry[0])

@@ -346,6 +346,7 @@ class Handoff:
             assert primary is not None
             self.standby.follow_primary(primary, now)
             candidates.stop_all(now)
+            self.standby.start_if_due(now)
         elif rule.priority is None:
             candidates.cancel_search()
         else:
@@ -509,7 +510,10 @@ class Handoff:
         if promotion is PromotionRule.AFTER_DELAY:
             stalled_since = self._get_progress_time() if primary.has_written else primary.condition_since
             factor = _LOSS_FENCE_FACTOR if self._context.directory.is_losing_workers(self._candidates.pool_key) else 1.0
-            return max(candidate.ready_at, stalled_since + factor * config.fence_delay_seconds)
+            delay_seconds = factor * config.fence_delay_seconds
+            if self._stream.request.is_priority:
+                delay_seconds = min(delay_seconds, config.priority_fence_delay_seconds)
+            return max(candidate.ready_at, stalled_since + delay_seconds)
         return candidate.ready_at
 
     def _promote_candidate(self, successor: JobProxy, state: State, now: float) -> StartEpoch:

@@ -16,7 +16,7 @@ _HOLD_SECONDS = 15.0
 """The alarm outlasts its cause by the usual time between two losses, from `_DECAY_SECONDS` up to this."""
 _BURST_DECAY_SECONDS = 1.0
 _BURST_MIN_SCORE = 1.5
-_BURST_SHARE = 0.004
+_BURST_SHARE = 0.002
 """The burst factor is greatest once the score exceeds `_BURST_MIN_SCORE` by this share of the workers, plus 1."""
 _MAX_BURST_FACTOR = 3.0
 

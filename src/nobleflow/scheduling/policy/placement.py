@@ -13,6 +13,7 @@ from nobleflow.dataplane.kernels import Floats, Integers, compile_allocating_hel
 from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.protocol.generation import compute_prefill_work
+from nobleflow.scheduling.messages import RequestSlot
 from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerRows, WorkerView
 
 Costs = tuple[Floats, Callable[[WorkerView, float], float]]
@@ -23,39 +24,49 @@ _SHARE_COST = 20.0
 _DISRUPTIVE_PREFILL_SECONDS = 8.0
 
 # A new stream minimizes the square of its time to first token plus these costs, in square seconds.
-_SPEED_COST = 6.0
-"""For all slots of a worker with the pool's median speed. It keeps fast workers free for long prompts."""
+_SPEED_COST = 2.2
+"""For all slots of a worker, times the square of its relative speed. It keeps the fastest free for long contexts.
+
+It also grows with the typical prompt, because speed is then scarcer than slots.
+"""
 _MAX_RELATIVE_SPEED = 8.0
-_MAX_SPEED_EXPONENT = 2.0
-"""With long typical prompts, speed is scarcer than slots, and the longest contexts' standbys need it too."""
-_DECODE_COST = 250.0
+_DECODE_COST = 160.0
 """Times the worker's step time, which every token of the answer takes."""
-_BATCH_SLOWDOWN = 0.8
+_BATCH_SLOWDOWN = 0.3
 """That cost rises by this share for each stream of the worker, because a larger batch slows them all."""
-_PACKING_DISCOUNT = 5.0
-"""For each stream of the worker, while standbys need slots. They then find workers on which they delay no stream."""
-_INTERFERENCE_COST = 2.5
+_INTERFERENCE_COST = 2.8
 """For each second of prefill and each stream that it delays. For a huge prompt it is squared, as its delay is."""
-_LATE_COST = 10.0
+_LATE_COST = 16.0
 """For each second by which the first token is later than `_LATE_SECONDS`.
 
 Also times the delay of a standby's prefill, times the stall that its stream risks meanwhile.
 """
-_LATE_SECONDS = 1.4
-_STANDBY_COST = 13.0
-"""Each warm standby costs 1, and this much more in an ordinary slot. Streams then gather on other workers."""
+_LATE_SECONDS = 1.45
+_STANDBY_COST = 35.0
+"""For each warm standby in an ordinary slot of the worker. Streams then gather on other workers."""
+_GAP_COST = 1500.0
+"""Times the worker's predicted gaps per second. Each stalls the stream, and a long one costs the worker its pay."""
+_MAX_GAP_COST = 20.0
 _RESERVE_COST = 100.0
 _QUICK_WORKER_SLOWNESS = 1.2
 """A pool that is too small for a reserve keeps the last slot of such workers for handoffs, as if a standby had it."""
 
-# A standby minimizes the sum of these costs.
-_EXPOSURE_COST = 10.0
+# A standby minimizes the sum of these costs. Seconds are divided by the pool's `prefill_scale`.
+_EXPOSURE_COST = 9.0
 """For each second in which its stream has tokens but no ready standby, times the square of the stall that it risks."""
-_ROUND_TRIP_COST = 3.0
-_STANDBY_SPEED_COST = 10.0
+_ROUND_TRIP_COST = 5.0
+_STANDBY_SPEED_COST = 11.0
 """For an ordinary slot of a worker with the pool's median speed, because a stream could use it."""
-_STANDBY_STREAM_COST = 2.3
-"""For such a slot, and each stream of its worker."""
+_STANDBY_WORK_COST = 2.3
+"""For each second of prefill."""
+_STANDBY_DELAY_COST = 1.6
+"""For each second of prefill and each stream that it delays."""
+_PRIORITY_EXPOSURE_COST = 25.0
+_PRIORITY_RISK_SECONDS = 0.35
+"""It is added to the risked stall, so that a priority stream's standby is ready early for a short context too."""
+_PRIORITY_ROUND_TRIP_COST = 50.0
+_PRIORITY_STREAM_COST = 1.0
+"""For each stream of the worker, whose steps the promoted standby would wait for."""
 
 
 @compile_allocating_helper
@@ -65,7 +76,7 @@ def _create_bounds(rows: Sequence[WorkerRow], row_indexes: Integers) -> Floats:
     return np.full(len(row_indexes), inf)
 
 
-def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, now: float, *, is_packing: bool) -> Costs:
+def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, now: float) -> Costs:
     scale, work = pool.prefill_scale, compute_prefill_work(token_count) / pool.prefill_scale
 
     def add_job_costs(worker: WorkerView, cost: float) -> float:
@@ -80,7 +91,7 @@ def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, no
 
     medians = pool.median_seconds_per_work, pool.median_slot_count
     quick_seconds_per_work = 0.0 if pool.has_reserve else _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work
-    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job, is_packing)
+    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job)
     return bounds, add_job_costs
 
 
@@ -99,7 +110,6 @@ def _bound_first_costs(
     median_slot_count: int,
     quick_seconds_per_work: float,
     share_per_job: float,
-    is_packing: bool,
 ) -> Floats:
     costs = _create_bounds(rows, row_indexes)
     for index in range(len(row_indexes)):
@@ -109,12 +119,12 @@ def _bound_first_costs(
         prefill_seconds, stream_count = work * worker.seconds_per_work, worker.used_slot_count - worker.standby_count
         cost = _DECODE_COST * worker.ranked_step_seconds * (1 + _BATCH_SLOWDOWN * stream_count)
         is_slot_kept = worker.seconds_per_work < quick_seconds_per_work and worker.free_slot_count == 1 <= stream_count
-        cost += _STANDBY_COST * (worker.free_slot_count - worker.idle_slot_count + is_slot_kept) + worker.standby_count
-        cost = (cost - is_packing * _PACKING_DISCOUNT * min(stream_count, median_slot_count)) / scale
+        cost += _STANDBY_COST * (worker.free_slot_count - worker.idle_slot_count + is_slot_kept)
+        cost = (cost + min(_GAP_COST * worker.gaps_per_second, _MAX_GAP_COST)) / scale
         speed = min(median_seconds_per_work / worker.seconds_per_work, _MAX_RELATIVE_SPEED)
         # Slots are declared, so more than the usual number must not make a worker cheaper.
         used_share = (stream_count + 1) / min(worker.slot_count, median_slot_count)
-        cost += _SPEED_COST * speed ** min(scale, _MAX_SPEED_EXPONENT) * used_share
+        cost += _SPEED_COST * scale * speed * speed * used_share
         disruption_factor = max(1.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS / 2)
         cost += _INTERFERENCE_COST * prefill_seconds * stream_count * disruption_factor
         cost += _SHARE_COST * share_per_job * worker.recent_job_count + _RESERVE_COST * worker.is_in_reserve
@@ -122,46 +132,56 @@ def _bound_first_costs(
     return costs
 
 
-def build_replacement_costs(rows: WorkerRows, token_count: int, target_seconds: float, now: float) -> Costs:
+def build_replacement_costs(
+    rows: WorkerRows, token_count: int, reserved_token_count: float, target_seconds: float, now: float
+) -> Costs:
     """The slowest worker that meets `target_seconds` costs least, which saves the fast ones for long contexts.
 
-    For the others, the cost is the time by which they miss it.
+    For the others, the cost is the time by which they miss it. An extra sequence counts if `reserved_token_count`
+    fits it, but never before a slot that meets the target.
     """
     work = compute_prefill_work(token_count)
 
     def compute_cost(worker: WorkerView, _bound: float) -> float:
         late_seconds = max(0.0, worker.predict_first_token_seconds(token_count, now) - target_seconds)
-        return late_seconds or -work * worker.row.seconds_per_work
+        return late_seconds or -work * worker.row.seconds_per_work * (worker.row.free_slot_count > 0)
 
-    return _bound_replacement_costs(*rows, work, target_seconds), compute_cost
+    return _bound_replacement_costs(*rows, work, float(reserved_token_count), target_seconds), compute_cost
 
 
 @compile_kernel
 def _bound_replacement_costs(
-    rows: Sequence[WorkerRow], row_indexes: Integers, work: float, target_seconds: float
+    rows: Sequence[WorkerRow], row_indexes: Integers, work: float, reserved_token_count: float, target_seconds: float
 ) -> Floats:
     costs = _create_bounds(rows, row_indexes)
     for index in range(len(row_indexes)):
         worker = rows[row_indexes[index]]
-        if worker.free_slot_count:
-            late_seconds = worker.round_trip_seconds + work * worker.seconds_per_work - target_seconds
-            costs[index] = late_seconds if late_seconds > 0 else -work * worker.seconds_per_work
+        if worker.free_slot_count or worker.extra_token_count >= reserved_token_count:
+            prefill_seconds = work * worker.seconds_per_work
+            late_seconds = worker.round_trip_seconds + prefill_seconds - target_seconds
+            costs[index] = late_seconds if late_seconds > 0 else -prefill_seconds * (worker.free_slot_count > 0)
     return costs
 
 
 def build_standby_costs(
-    pool: PoolSnapshot, rows: WorkerRows, token_count: int, slack_seconds: float, now: float, *, uses_any_slot: bool
+    pool: PoolSnapshot, rows: WorkerRows, request: RequestSlot, now: float, *, uses_any_slot: bool
 ) -> Costs:
-    """`slack_seconds` is the predicted time until the stream's first token."""
-    work = compute_prefill_work(token_count)
-    weight = _EXPOSURE_COST * (work * pool.quick_seconds_per_work) ** 2
+    token_count, slack_seconds = request.context_token_count, request.slack_seconds
+    work, scale = compute_prefill_work(token_count), pool.prefill_scale
+    risked_seconds = work * pool.quick_seconds_per_work
+    if request.is_priority:
+        weight = _PRIORITY_EXPOSURE_COST * (_PRIORITY_RISK_SECONDS + risked_seconds) ** 2 / scale
+        weights = weight, _PRIORITY_ROUND_TRIP_COST, _PRIORITY_STREAM_COST
+    else:
+        weight = _EXPOSURE_COST * risked_seconds**2 / scale
+        weights = weight, _ROUND_TRIP_COST, 0.0
 
     def add_queue_cost(worker: WorkerView, cost: float) -> float:
         counted_seconds = max(work * worker.row.seconds_per_work, slack_seconds)
         return cost + weight * max(0.0, worker.predict_standby_seconds(token_count, now) - counted_seconds)
 
     bounds = _bound_standby_costs(
-        *rows, work, slack_seconds, weight, pool.median_seconds_per_work, pool.share_per_job, uses_any_slot
+        *rows, work, scale, slack_seconds, *weights, pool.median_seconds_per_work, pool.share_per_job, uses_any_slot
     )
     return bounds, add_queue_cost
 
@@ -171,8 +191,11 @@ def _bound_standby_costs(
     rows: Sequence[WorkerRow],
     row_indexes: Integers,
     work: float,
+    scale: float,
     slack_seconds: float,
-    weight: float,
+    exposure_cost: float,
+    round_trip_cost: float,
+    stream_cost: float,
     median_seconds_per_work: float,
     share_per_job: float,
     uses_any_slot: bool,
@@ -183,12 +206,13 @@ def _bound_standby_costs(
         has_slot = worker.idle_slot_count + worker.has_free_standby_slot > 0
         if not has_slot or not (uses_any_slot or worker.has_free_standby_slot) or worker.is_in_reserve:
             continue
-        prefill_seconds = work * worker.seconds_per_work
-        cost = _SHARE_COST * share_per_job * worker.recent_job_count + _ROUND_TRIP_COST * worker.round_trip_seconds
+        prefill_seconds, stream_count = work * worker.seconds_per_work, worker.used_slot_count - worker.standby_count
+        cost = _SHARE_COST * share_per_job * worker.recent_job_count + round_trip_cost * worker.round_trip_seconds
+        cost += stream_cost * stream_count
         if not worker.has_free_standby_slot:
             cost += _STANDBY_SPEED_COST * median_seconds_per_work / worker.seconds_per_work
-            cost += _STANDBY_STREAM_COST * (worker.used_slot_count - worker.standby_count)
-        costs[index] = cost + weight * max(0.0, prefill_seconds - slack_seconds)
+        cost += prefill_seconds / scale * (_STANDBY_WORK_COST + _STANDBY_DELAY_COST * stream_count)
+        costs[index] = cost + exposure_cost * max(0.0, prefill_seconds - slack_seconds)
     return costs
 
 

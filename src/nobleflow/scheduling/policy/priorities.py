@@ -17,6 +17,8 @@ class SlotPolicy(NamedTuple):
     preempts: tuple[Priority, ...] = ()
     """The jobs whose slot it takes if none is free, in this order. A warm standby's slot always counts as free."""
     uses_headroom: bool = False
+    uses_extra_sequences: bool = False
+    """They slow a worker's other streams, so they are only for a stream that would otherwise stop."""
     has_wallet_share: bool = False
     """A wallet can cause such requests at will, so they are subject to its fair share."""
 
@@ -33,7 +35,11 @@ class SlotPolicy(NamedTuple):
 
 POLICIES = {
     Priority.HANDOFF: SlotPolicy(
-        preempts=_BELOW_STREAMS, uses_headroom=True, retry_seconds=RETRY_SECONDS, limits_admission=True
+        preempts=_BELOW_STREAMS,
+        uses_headroom=True,
+        uses_extra_sequences=True,
+        retry_seconds=RETRY_SECONDS,
+        limits_admission=True,
     ),
     Priority.RESUMPTION: SlotPolicy(
         preempts=_BELOW_STREAMS, uses_headroom=True, has_wallet_share=True, retry_seconds=RETRY_SECONDS

@@ -9,9 +9,9 @@ from nobleflow.scheduling.policy.snapshot import PoolSnapshot, WorkerView
 
 _STANDBY_SLOT_THRESHOLD_FACTOR = 0.38
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
-_AMPLE_SHARE = 0.1
+_AMPLE_SHARE = 0.06
 """If fewer of the pool's slots are available, or idle, only ever longer contexts get a standby."""
-_MAX_DELAYED_SHARE = 0.065
+_MAX_DELAYED_SHARE = 0.16
 """It spreads the prefills at the alarm's start, and so limits the dip in throughput. Less protects streams later."""
 AT_RISK_FACTOR = 1.5
 """A context this much above the threshold would stall for long. Only that is worth a standby in another pool."""
@@ -25,17 +25,21 @@ class StandbyThresholds(NamedTuple):
 
 
 def compute_standby_thresholds(
-    pool: PoolSnapshot, warm_standby_seconds: float, available_share: float, idle_share: float
+    pool: PoolSnapshot, warm_standby_seconds: float, min_stall_seconds: float, available_share: float, idle_share: float
 ) -> StandbyThresholds:
-    """Of the pool's slots, new streams may take `available_share`, and new standbys `idle_share`."""
+    """Of the pool's slots, new streams may take `available_share`, and new standbys `idle_share`.
+
+    An ordinary slot is only for a context whose prefill on the pool's quickest workers takes `min_stall_seconds`.
+    """
     if available_share <= 0:
         return StandbyThresholds()
-    work = warm_standby_seconds * pool.prefill_scale / pool.quick_seconds_per_work
-    work /= sqrt(min(1, available_share / _AMPLE_SHARE))
-    return StandbyThresholds(
-        count_prefill_tokens(0, work * _STANDBY_SLOT_THRESHOLD_FACTOR),
-        count_prefill_tokens(0, work / sqrt(min(1, idle_share / _AMPLE_SHARE))) if idle_share > 0 else inf,
-    )
+    seconds = warm_standby_seconds * pool.prefill_scale
+    work_per_second = 1 / pool.quick_seconds_per_work / sqrt(min(1, available_share / _AMPLE_SHARE))
+    standby_slot_count = count_prefill_tokens(0, seconds * work_per_second * _STANDBY_SLOT_THRESHOLD_FACTOR)
+    if idle_share <= 0:
+        return StandbyThresholds(standby_slot_count)
+    work = max(seconds, min_stall_seconds) * work_per_second / sqrt(min(1, idle_share / _AMPLE_SHARE))
+    return StandbyThresholds(standby_slot_count, count_prefill_tokens(0, work))
 
 
 def compute_delay_budget(pool: PoolSnapshot, stream_count: int, workers: Iterable[WorkerView]) -> float:

@@ -230,7 +230,8 @@ class SlotAcquirer:
 def _count_advertised_slots(load: PoolLoad, request: RequestSlot) -> float:
     """All slots that must be preempted count less than one that is free."""
     if request.priority is Priority.STANDBY:
-        return load.available_slot_count * (0 < load.min_standby_tokens <= request.context_token_count)
+        token_count = inf if request.is_priority else request.context_token_count
+        return load.available_slot_count * (0 < load.min_standby_tokens <= token_count)
     if POLICIES[request.priority].uses_headroom:
         return load.free_slot_count + load.preemptible_slot_count / (1 + load.slot_count)
     return load.available_slot_count

@@ -23,8 +23,8 @@ UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _LONG_STALL_SECONDS = 2.5
 _BUSY_POOL_SLOT_COUNT = 48
-_HEADROOM_REVIEW_SECONDS = 1.0
-"""A review reads the loads of half of all pools."""
+_REVIEW_SECONDS = 1.0
+"""A review reads the loads of half of all pools, and the history of each local worker."""
 
 _Slot = tuple[WorkerState, Job | None]
 """With the job that must be preempted for it."""
@@ -44,7 +44,7 @@ class SlotAllocator:
         self._directory = directory
         self._sessions = sessions
         self._random = random
-        self._next_headroom_review_at = -inf
+        self._next_review_at = -inf
         self.is_draining = False
 
     def grant_slot(
@@ -98,10 +98,11 @@ class SlotAllocator:
     def check_pools(self, now: float) -> None:
         """Call it a few times a second."""
         directory = self._directory
-        if now >= self._next_headroom_review_at:
-            self._next_headroom_review_at = now + _HEADROOM_REVIEW_SECONDS
+        if now >= self._next_review_at:
+            self._next_review_at = now + _REVIEW_SECONDS
             for key, pool in directory.local_pools.items():
                 pool.set_preceding_slot_count(directory.count_preceding_slots(key, self._local_id))
+                pool.predict_gap_rates(now)
         for key, pool in directory.local_pools.items():
             loads_with_slots = iterate_loads(directory.list_peers_with_slots(key), key)
             pool.check_fleet(directory.sum_peer_loads(key), directory.get_neighbor_loads(key), loads_with_slots, now)
@@ -121,7 +122,8 @@ class SlotAllocator:
             policy.has_wallet_share and bool(pool.preemptible_jobs[Priority.UNREAD]) and pool.keeps_new_wallet_slot(now)
         )
         slot: _Slot | None = None
-        if pool.free_slot_count > kept_count and (worker := self._select_worker(pool, request, now)):
+        has_free_slot = pool.free_slot_count > kept_count or (policy.uses_extra_sequences and pool.extra_worker_count)
+        if has_free_slot and (worker := self._select_worker(pool, request, now)):
             slot = worker, None
         for priority in policy.preempts if may_preempt else ():
             slot = slot or _select_victim(pool.preemptible_jobs[priority], request, now)
@@ -135,32 +137,34 @@ class SlotAllocator:
             blocked_count = min(worker.free_slot_count, pool.count_available_slots(request.priority))
             if pool.count_slots_within_share(request.wallet_id, request.priority, now) < blocked_count:
                 return "above_share"
-        if request.avoids_contention and (
-            worker.predict_queue_seconds(now) > max_seconds
-            or placement.is_disruptive(pool.snapshot, worker, token_count)
-        ):
+        if request.avoids_contention and worker.predict_queue_seconds(now) > max_seconds:
+            return "contended"
+        avoids_disruption = request.avoids_contention or request.priority is Priority.STANDBY
+        if avoids_disruption and placement.is_disruptive(pool.snapshot, worker, token_count):
             return "contended"
         return slot
 
     def _select_worker(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:
         config, token_count, max_seconds = self._config, request.context_token_count, request.max_first_token_seconds
         if request.priority is Priority.STANDBY:
-            thresholds = pool.compute_standby_thresholds()
+            thresholds = pool.compute_standby_thresholds(is_priority=request.is_priority)
             if token_count < min(thresholds):
                 return None
-            uses_any_slot = token_count >= thresholds.ordinary_slot
-            costs = placement.build_standby_costs(
-                pool.snapshot, pool.get_rows(), token_count, request.slack_seconds, now, uses_any_slot=uses_any_slot
-            )
+            any_slot = token_count >= thresholds.ordinary_slot
+            costs = placement.build_standby_costs(pool.snapshot, pool.get_rows(), request, now, uses_any_slot=any_slot)
         elif holder := self._find_cache_holder(pool, request, now):
             return holder
-        elif max_seconds is not None or (request.priority is Priority.HANDOFF and config.predictive_handoff):
-            target_seconds = min(config.handoff_target_seconds * pool.compute_burst_factor(now), max_seconds or inf)
-            costs = placement.build_replacement_costs(pool.get_rows(), token_count, target_seconds, now)
+        elif (
+            max_seconds is not None
+            or (request.priority is Priority.HANDOFF and config.predictive_handoff)
+            or not pool.free_slot_count
+        ):
+            burst_factor = 1.0 if request.is_priority else pool.compute_burst_factor(now)
+            target_seconds = min(config.handoff_target_seconds * burst_factor, max_seconds or inf)
+            reserved_count = POLICIES[request.priority].uses_extra_sequences * request.max_context_token_count or inf
+            costs = placement.build_replacement_costs(pool.get_rows(), token_count, reserved_count, target_seconds, now)
         elif config.interference_limit:
-            costs = placement.build_first_costs(
-                pool.snapshot, pool.get_rows(), token_count, now, is_packing=pool.lends_ordinary_slots
-            )
+            costs = placement.build_first_costs(pool.snapshot, pool.get_rows(), token_count, now)
         else:
             random_costs = [self._random.random() if worker.free_slot_count else inf for worker in pool.workers]
             costs = np.array(random_costs), lambda _, cost: cost
@@ -206,7 +210,8 @@ def _find_cheapest(workers: Sequence[WorkerState], costs: placement.Costs, reque
 
 def _select_victim(jobs: Mapping[Job, WorkerState], request: RequestSlot, now: float) -> _Slot | None:
     """Return the slot that would give the request its first token earliest."""
-    slots = [(worker, job) for job, worker in jobs.items() if is_eligible(worker, request)]
+    slots = [(worker, job) for job, worker in jobs.items() if not worker.uses_extra_sequence]
+    slots = [slot for slot in slots if is_eligible(slot[0], request)]
     return min(slots, key=lambda slot: _predict_seconds(slot, request, now), default=None)
 
 

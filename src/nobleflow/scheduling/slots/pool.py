@@ -18,6 +18,7 @@ from nobleflow.protocol.generation import ModelConfig, compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Denial, Priority, RequestSlot
+from nobleflow.scheduling.policy.gaps import compute_rate_per_gap
 from nobleflow.scheduling.policy.load_sharing import compute_exported_shares
 from nobleflow.scheduling.policy.losses import LossMonitor
 from nobleflow.scheduling.policy.priorities import POLICIES
@@ -65,6 +66,8 @@ class WorkerPool:
         self.snapshot = PoolSnapshot()
         self.slow_step_seconds, self._median_step_seconds = inf, 0.0
         self.slot_count = self.free_slot_count = self.standby_count = self.overflow_worker_count = 0
+        self.extra_worker_count = 0
+        """The full workers that have an extra sequence for a handoff."""
         self.used_slot_count = 0
         """Without the restored jobs that no leader has confirmed, because a worker can invent those."""
         self.preemptible_jobs: dict[Priority, dict[Job, WorkerState]] = {Priority.ADMISSION: {}, Priority.UNREAD: {}}
@@ -83,20 +86,22 @@ class WorkerPool:
         self._idle_slot_count = self._standby_slot_count = 0
         self._delay_budget, self._grants_standbys = 0.0, False
         self.lends_ordinary_slots = False
-        """To warm standbys."""
+        """To the warm standbys of contexts of the usual length. Long ones and priority streams always get them."""
+        self.min_standby_tokens = 0
+        """As of the last `check_fleet`."""
         self._exported_shares: dict[ProcessId, float] = {}
         self._remote_demand_count = 0
         """This pool's part of the other processes' demand."""
         self._new_wallet_slot_seconds = 0.0
         """For how long after a worker has joined the pool keeps a slot for a wallet that has none."""
-        self._last_join_at = -inf
+        self._first_join_at, self._last_join_at = inf, -inf
         self.worker_digest = self.unavailable_worker_count = 0
 
     # Workers and their jobs.
 
     def add_worker(self, worker: WorkerState, now: float) -> None:
         self.workers.append(worker)
-        self._last_join_at, self._row_indexes = now, None
+        self._first_join_at, self._last_join_at, self._row_indexes = min(self._first_join_at, now), now, None
         worker.estimates.rank_decode_speed(self._median_step_seconds)
         self._count_slots(worker, 1)
         self.update_free_slots(worker)
@@ -126,6 +131,7 @@ class WorkerPool:
         self.slot_count += sign * worker.slot_count
         self.free_slot_count += sign * worker.free_slot_count
         self.overflow_worker_count += sign * worker.has_overflow_slot
+        self.extra_worker_count += sign * (worker.extra_token_count > 0)
         self._standby_slot_count += sign * worker.standby_slot_count
         self._idle_slot_count += sign * max(0, min(worker.idle_slot_count, worker.free_slot_count))
         if worker.is_available:
@@ -251,19 +257,25 @@ class WorkerPool:
 
     # Slots for warm standbys.
 
-    def count_min_standby_tokens(self) -> int:
+    @property
+    def expects_many_standbys(self) -> bool:
+        return self.lends_ordinary_slots or self._standby_slot_count > 0
+
+    def _count_min_standby_tokens(self) -> int:
         """Return the shortest context that gets a standby here now, or 0 if none does."""
         token_count = min(self.compute_standby_thresholds())
         return 0 if token_count == inf else int(token_count)
 
-    def compute_standby_thresholds(self) -> StandbyThresholds:
+    def compute_standby_thresholds(self, *, is_priority: bool = False) -> StandbyThresholds:
+        if is_priority and self._config.warm_standbys != "never":
+            return StandbyThresholds(0, 0)
         if not self._grants_standbys or not self.slot_count:
             return StandbyThresholds()
         available_share = self.count_available_slots(Priority.STANDBY) / self.slot_count
-        is_slot_preemptible = self.lends_ordinary_slots and self._delay_budget >= 0
-        idle_share = self._idle_slot_count / self.slot_count if is_slot_preemptible else 0
+        idle_share = self._idle_slot_count / self.slot_count if self._delay_budget >= 0 else 0
+        min_stall_seconds = 0.0 if self.lends_ordinary_slots else self._config.long_stall_seconds
         thresholds = compute_standby_thresholds(
-            self.snapshot, self._config.warm_standby_seconds, available_share, idle_share
+            self.snapshot, self._config.warm_standby_seconds, min_stall_seconds, available_share, idle_share
         )
         return thresholds if self._standby_slot_count else thresholds._replace(standby_slot=inf)
 
@@ -277,12 +289,12 @@ class WorkerPool:
             len(self.workers),
             self.free_slot_count,
             max(0, self.count_available_slots()),
-            sum(map(len, self.preemptible_jobs.values())) + bool(self.overflow_worker_count),
+            sum(map(len, self.preemptible_jobs.values())) + bool(self.overflow_worker_count) + self.extra_worker_count,
             self.used_slot_count,
             self.slot_count,
             self._losses.compute_score(now),
             sum(now - since > EXHAUSTION_SECONDS for since in self.demand.values()),
-            ceil(AT_RISK_FACTOR * self.count_min_standby_tokens()),
+            ceil(AT_RISK_FACTOR * self._count_min_standby_tokens()),
             self.worker_digest,
             self.unavailable_worker_count,
         )
@@ -315,13 +327,21 @@ class WorkerPool:
         score, worker_count = load.loss_score + others.loss_score, load.worker_count + others.worker_count
         self.is_losing_workers = self._losses.update_alarm(score, worker_count, now)
         self.lends_ordinary_slots = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
-        has_slots = self.lends_ordinary_slots or (self._standby_slot_count > 0 and mode != "never")
         # A standby that starts during a burst is too late for it, and its chunks delay the handoffs.
-        self._grants_standbys, self._exported_shares = has_slots and self.compute_burst_factor(now) < 2, {}
+        self._grants_standbys, self._exported_shares = mode != "never" and self.compute_burst_factor(now) < 2, {}
         if self.lends_ordinary_slots:
             shares = compute_exported_shares(load, neighbor_loads.values())
             self._exported_shares = dict(zip(neighbor_loads, shares, strict=True))
-            self._delay_budget = compute_delay_budget(self.snapshot, self.used_slot_count, self.workers)
+        workers = self.workers if self.standby_count else ()
+        self._delay_budget = compute_delay_budget(self.snapshot, self.used_slot_count, workers)
+        self.min_standby_tokens = self._count_min_standby_tokens()
+
+    def predict_gap_rates(self, now: float) -> None:
+        workers = [worker for worker in self.workers if worker.history.gap_times]
+        counts = [worker.history.count_recent_gaps(now) for worker in workers]
+        rate = compute_rate_per_gap(counts + [0] * (len(self.workers) - len(workers)), now - self._first_join_at)
+        for worker, count in zip(workers, counts, strict=True):
+            worker.row.gaps_per_second = rate * count
 
     def rank_workers(self) -> None:
         """Take the snapshot, and choose the reserve and the step time that counts as slow."""

@@ -83,6 +83,7 @@ class SlotHolds:
             wallet_id=request.wallet_id,
             avoids_contention=True,
             conversation_key=compute_conversation_key(request.generation_request),
+            max_context_token_count=request.prompt_token_estimate + request.max_tokens,
         )
         hold = self.holds[receipt] = Hold(slot_request, now + MAX_WAIT_SECONDS)
         self._acquire_slot(hold, now)

@@ -1,9 +1,10 @@
-"""What a process remembers of a worker across its connections: its work, its losses and its quarantines.
+"""What a process remembers of a worker across its connections: its work, gaps, losses and quarantines.
 
 A declaration costs nothing, so a worker's share of users' prompts follows its enrolment and the answers that it has
 completed. Every process is told of a quarantine, so reconnecting does not end it. See journal/worker-trust.md.
 """
 
+from bisect import bisect
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 from math import inf
@@ -14,11 +15,13 @@ from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.worker import MAX_JOBS
 from nobleflow.scheduling.messages import QuarantineWorker
+from nobleflow.scheduling.policy.gaps import GAP_MEMORY_SECONDS
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 
 _TOPIC = "quarantine"
 _MAX_HISTORY_COUNT = 50_000
 _STANDBYS_PER_ANSWER = 3
+_MAX_GAP_COUNT = 64
 _LOSS_MEMORY_SECONDS = 600.0
 _SEARCH_MEMORY_SECONDS = 60.0
 _GUEST_MOVE_INTERVAL_SECONDS = 2 * _SEARCH_MEMORY_SECONDS
@@ -35,6 +38,8 @@ class WorkerHistory:
     recent_job_count: float = 0.0
     """Jobs of any kind, with a weight that its pool lets decay."""
     counted_loss_at: float = -inf
+    gap_times: tuple[float, ...] = ()
+    """When it last returned from a silence, oldest first."""
     first_timeout_at: float = inf
     """Since its last completed answer."""
     suspecting_wallet_id: str | None = None
@@ -59,6 +64,12 @@ class WorkerHistory:
         self.first_timeout_at = inf
         if self.doubling_count and now > self.quarantined_until:
             self.doubling_count -= 1
+
+    def record_gap(self, now: float) -> None:
+        self.gap_times = (*self.gap_times[1 - _MAX_GAP_COUNT :], now)
+
+    def count_recent_gaps(self, now: float) -> int:
+        return len(self.gap_times) - bisect(self.gap_times, now - GAP_MEMORY_SECONDS)
 
     def record_timeout(self, now: float) -> bool:
         """Return whether it repeats an earlier one. A single outage can make several jobs time out."""

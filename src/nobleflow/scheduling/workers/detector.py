@@ -9,7 +9,9 @@ from math import inf
 
 from nobleflow.dataplane.liveness import MAX_MARGIN_SECONDS, expect_report, expect_step, update_margin
 from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS
-from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS, SchedulingConfig
+from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.policy.gaps import MIN_GAP_SECONDS
+from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.job_table import JobTable
 
@@ -19,8 +21,9 @@ _SLOW_REVIEW_COUNT = 4
 
 
 class FailureDetector:
-    def __init__(self, config: SchedulingConfig, jobs: JobTable, now: float) -> None:
-        self._config = config
+    def __init__(self, context: SessionContext, jobs: JobTable, now: float) -> None:
+        self._context = context
+        self._config = config = context.config
         self._jobs = jobs
         self._worker = jobs.worker
         self._slow_review_count = 0
@@ -57,6 +60,8 @@ class FailureDetector:
         """Revise the deadlines after `IngressEvent.REPORTED`."""
         worker, row = self._worker, self._worker.row
         is_false_alarm = row.is_silent or (worker.is_overdue and has_stepped)
+        if row.is_silent and now - worker.suspected_at > MIN_GAP_SECONDS and not self._context.may_cause_timeouts(now):
+            worker.history.record_gap(now)
         row.is_silent = False
         row.is_watched = worker.is_overdue = worker.is_overdue and not has_stepped
         if is_false_alarm:

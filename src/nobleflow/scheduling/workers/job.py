@@ -19,6 +19,10 @@ class Job:
     row: JobRow = field(default_factory=lambda: JobRow(awaits_assign=True, reviewed_offset=-1))
     prompt_token_count: int = 0
     prefix_token_count: int = 0
+    max_context_token_count: int = 0
+    """The prompt plus `max_tokens`; 0 if that is unknown."""
+    is_priority: bool = False
+    """Its stream has the priority tier."""
     is_prefilling: bool = True
     """It is in its worker's prefill queue."""
     is_prepared: bool = False

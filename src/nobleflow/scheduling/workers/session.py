@@ -61,7 +61,7 @@ class WorkerSession:
         self.connection = connection
         self.worker = WorkerState(worker_id, hello, history, connection.max_slots, row, now)
         self.jobs = JobTable(context, pool, self.worker, connection)
-        self.detector = FailureDetector(context.config, self.jobs, now)
+        self.detector = FailureDetector(context, self.jobs, now)
         self._cache_scopes = CacheScopes(connection.max_slots)
         self._long_prompt_wallet_ids: dict[str, str] = {}
         """By receipt, for each long `Prepare` without an answer. An entry outlasts its job."""
@@ -109,7 +109,10 @@ class WorkerSession:
         job.is_accepted = True
         job.progress_at = now
         job.prompt_token_count = accepted.prompt_token_count
-        job.set_context_size(max(1, accepted.prompt_token_count + job.prefix_token_count))
+        token_count = max(1, accepted.prompt_token_count + job.prefix_token_count)
+        if job.max_context_token_count:
+            job.max_context_token_count += token_count - job.context_token_count
+        job.set_context_size(token_count)
         # Cached tokens are no sample of the worker's speed. The report of the last token ends the prefill.
         job.prefill_position = min(accepted.cached_token_count, job.context_token_count - 1)
         if worker.prefilling_jobs[0] is job:
@@ -175,6 +178,7 @@ class WorkerSession:
         job = Job(request.receipt, lease, max(1, request.context_token_count), wallet_id=request.wallet_id)
         job.priority = POLICIES[request.priority].job_priority
         job.may_use_standby_slot = job.is_standby
+        job.max_context_token_count, job.is_priority = request.max_context_token_count, request.is_priority
         config = self._context.config
         if config.interference_limit:
             job.max_chunk_seconds = config.max_interference_seconds
@@ -182,10 +186,10 @@ class WorkerSession:
         self._evict_standbys(now)
 
     def _evict_standbys(self, now: float) -> None:
-        """Stop the warm standbys with the shortest contexts until the jobs fit the slots."""
+        """Stop the least valuable warm standbys until the jobs fit the slots."""
         worker = self.worker
         while worker.standby_count and worker.idle_slot_count < 0:
-            self.preempt_job(worker.find_shortest_standby(), now)
+            self.preempt_job(worker.find_least_valuable_standby(), now)
 
     def preempt_job(self, job: Job, now: float) -> None:
         self.jobs.send_report(job, now, "lost", "preempted")

@@ -42,6 +42,7 @@ class WorkerState:
         self.connected_at = now
         self.connection_number = hello.connection_number
         self._declared_slot_counts = hello.slot_count, hello.standby_slot_count
+        self._extra_sequence_count, self._shared_token_count = hello.extra_sequence_count, hello.shared_context_tokens
         self.estimates = WorkerEstimates(hello, row)
         self.jobs: dict[str, Job] = {}
         self.prefilling_jobs: list[Job] = []
@@ -59,6 +60,8 @@ class WorkerState:
         """The ordinary slots that no job uses; negative if a warm standby must be evicted."""
         self.has_overflow_slot = False
         """An unused slot that it has declared beyond `slot_count`."""
+        self.extra_token_count = 0
+        """While its slots are full, the largest prompt plus `max_tokens` that fits one more extra sequence."""
         self.is_available = True
         """It has a free slot, or the end of one of its streams may free one."""
         self.backoff_until = self.slow_until = -inf
@@ -118,6 +121,22 @@ class WorkerState:
         row.slot_count, row.free_slot_count = self.slot_count, self.free_slot_count
         row.idle_slot_count, row.standby_count = self.idle_slot_count, self.standby_count
         row.has_free_standby_slot = self.has_free_standby_slot
+        if self._extra_sequence_count:
+            row.extra_token_count = self.extra_token_count = self._count_extra_tokens(limit)
+
+    def _count_extra_tokens(self, slot_limit: int) -> int:
+        slot_count = self._declared_slot_counts[0]
+        max_stream_count = min(slot_count + self._extra_sequence_count, slot_limit)
+        if self.free_slot_count or not self.is_usable or not slot_count <= self.stream_count < max_stream_count:
+            return 0
+        slot_token_count = self._shared_token_count // slot_count
+        jobs = (job for job in self.jobs.values() if job.holds_slot and not job.is_standby)
+        return max(0, self._shared_token_count - sum(job.max_context_token_count or slot_token_count for job in jobs))
+
+    @property
+    def uses_extra_sequence(self) -> bool:
+        """The end of one of its jobs may free too little memory for another."""
+        return self._extra_sequence_count > 0 and self.stream_count > self._declared_slot_counts[0]
 
     def enqueue_prefill(self, job: Job, start_at: float) -> None:
         insort(self.prefilling_jobs, job, key=_rank_prefill)
@@ -160,8 +179,9 @@ class WorkerState:
         self._withdrawn_at = {key: time for key, time in self._withdrawn_at.items() if time >= processed_until}
         return receipt in self._withdrawn_at or len(self._withdrawn_at) >= MAX_JOBS
 
-    def find_shortest_standby(self) -> Job:
-        return min((job for job in self.jobs.values() if job.is_standby), key=lambda job: job.context_token_count)
+    def find_least_valuable_standby(self) -> Job:
+        standbys = (job for job in self.jobs.values() if job.is_standby)
+        return min(standbys, key=lambda job: (job.is_priority, job.context_token_count))
 
     def sum_unready_standby_work(self) -> float:
         """Return the prefill work of the contexts whose warm standby lacks more than a top-up."""

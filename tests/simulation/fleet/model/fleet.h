@@ -13,10 +13,12 @@ constexpr double BATCH_COST_RATIO = 0.15, WORK_PER_SQUARED_TOKEN = 1e-4;
 #define FOR_EACH_PARAMETER(F) \
   F(prefill_chunk_tokens) F(warmup_s) F(duration_s) F(typical_prefill_work) \
   F(warm_standby_seconds) F(reserve_share) F(headroom_share) F(handoff_target_seconds) F(fence_delay_seconds) \
-  F(comparison_threshold_seconds) F(max_interference_seconds) \
-  F(speed_cost) F(max_speed_exponent) F(decode_cost) F(batch_slowdown) F(packing_discount) F(interference_cost) \
+  F(comparison_threshold_seconds) F(max_interference_seconds) F(long_stall_seconds) F(priority_fence_delay_seconds) \
+  F(priority_exposure_cost) F(priority_risk_seconds) F(priority_round_trip_cost) F(priority_stream_cost) \
+  F(max_priority_lag_seconds) F(standby_work_cost) F(speed_cost) \
+  F(decode_cost) F(batch_slowdown) F(interference_cost) \
   F(late_cost) F(late_seconds) F(standby_cost) F(reserve_cost) F(quick_worker_slowness) F(exposure_cost) \
-  F(standby_speed_cost) F(standby_stream_cost) F(round_trip_cost) F(disruptive_prefill_seconds) \
+  F(standby_speed_cost) F(standby_delay_cost) F(round_trip_cost) F(disruptive_prefill_seconds) \
   F(standby_slot_threshold_factor) F(ample_share) F(max_delayed_share) F(at_risk_factor) \
   F(gain) F(max_share) F(tolerated_difference) F(ample_available_ratio) \
   F(burst_decay_seconds) F(burst_min_score) F(burst_share) F(max_burst_factor) \
@@ -40,11 +42,13 @@ struct Worker;
 struct Stream {
   Pool* pool;
   double arrival_time, prompt_token_count, answer_token_count;
-  bool is_read_to_end;
+  bool is_read_to_end, is_priority;
   double token_count = 0, predicted_at = 0, standby_retry_at = 0, first_token_at = NEVER, ended_at = NEVER;
   Worker *primary = nullptr, *standby = nullptr;
 
   double count_context_tokens() const { return prompt_token_count + token_count; }
+  // A priority stream outranks any context, and meets any finite threshold.
+  double count_ranked_tokens() const { return is_priority * 1e9 + count_context_tokens(); }
 };
 
 struct Job {

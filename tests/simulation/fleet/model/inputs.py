@@ -55,7 +55,7 @@ def build_input(workload, config, *, scale, pool_count):
         answer_token_count = 1 + plan.trigger_offset if behaviour == "cancel" else plan.answer_token_count
         pool_index = get_position_index(plan.position, pool_count)
         values = pool_index, plan.prompt_token_count, answer_token_count, int(behaviour == "normal")
-        commands.append((plan.arrival_time, "request", *values))
+        commands.append((plan.arrival_time, "request", *values, int(plan.is_priority)))
     lines = [(pool_count, len(schedule.workers))]
     lines += [_describe_worker(workload, plan, pool_count) for plan in schedule.workers]
     lines += [(name, time, *values) for time, name, *values in sorted(commands)]

@@ -37,27 +37,30 @@ void read_fleet() {
 
 void run_command(const std::string& command) {
   if (command == "request") {
-    streams.push_back({&simulation.pools.at(read_integer()), now, read_number(), read_number(), read_integer() > 0});
+    Pool* pool = &simulation.pools.at(read_integer());
+    streams.push_back({pool, now, read_number(), read_number(), read_integer() > 0, read_integer() > 0});
     simulation.admit_stream(streams.back());
     return;
   }
   if (command == "review") {
     simulation.is_alarm = read_integer();
-    bool grants_standbys = read_integer(), lends_ordinary_slots = read_integer();
-    simulation.check_pools(grants_standbys, lends_ordinary_slots);
+    simulation.grants_standbys = read_integer();
+    simulation.check_pools(read_integer());
     std::printf("tokens %.0f\n", simulation.token_count);
     return;
   }
   Worker& worker = simulation.workers.at(read_integer());
   if (command == "probe") {
     for (Stalls stalls : simulation.probe_worker(worker))
-      std::printf("probe %g %g %g %g\n", stalls[CLOSE], stalls[SILENT], stalls[HANG], stalls[NOTICE]);
+      std::printf("%sprobe %g %g %g %g\n", stalls.name_prefix, stalls[CLOSE], stalls[SILENT], stalls[HANG],
+                  stalls[NOTICE]);
   } else if (command == "connect") {
     simulation.connect_worker(worker);
   } else {  // The name of a fault.
     int mode = read_integer();
     if (mode == CLOSE) worker.pool->record_loss();
-    for (Stalls stalls : simulation.probe_worker(worker)) std::printf("%s %g\n", command.c_str(), stalls.at(mode));
+    for (Stalls stalls : simulation.probe_worker(worker))
+      std::printf("%s%s %g\n", stalls.name_prefix, command.c_str(), stalls.at(mode));
     simulation.drop_worker(worker);
   }
 }
@@ -83,7 +86,7 @@ int main(int argument_count, char** arguments) {
     if (stream.arrival_time < parameters.warmup_s) continue;
     std::printf("rejected %d\n", stream.predicted_at == 0);
     if (stream.first_token_at < NEVER) std::printf("first_token %g\n", stream.first_token_at - stream.arrival_time);
-    if (stream.is_read_to_end && stream.ended_at < NEVER)
+    if (stream.is_read_to_end && !stream.is_priority && stream.ended_at < NEVER)
       std::printf("duration %g\n", stream.ended_at - stream.arrival_time);
   }
 }

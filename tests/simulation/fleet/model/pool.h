@@ -60,7 +60,8 @@ struct Pool {
     last_loss_time = now;
   }
 
-  double compute_burst_factor() const {
+  double compute_burst_factor(bool is_priority = false) const {
+    if (is_priority) return 1;
     double ratio = (get_burst_score() - parameters.burst_min_score) / (1 + parameters.burst_share * workers.size());
     return 1 + (parameters.max_burst_factor - 1) * std::clamp(ratio, 0.0, 1.0);
   }
@@ -87,7 +88,6 @@ struct Pool {
   Worker* select_first_worker(const Stream& stream) const {
     if (available_slot_count <= 0) return nullptr;
     double work = compute_work(stream.prompt_token_count) / prefill_scale;
-    double exponent = std::min(prefill_scale, parameters.max_speed_exponent);
     double quick_limit = has_reserve ? 0 : parameters.quick_worker_slowness * quick_seconds_per_work;
     Choice choice;
     for (Worker* worker : workers) {
@@ -98,9 +98,8 @@ struct Pool {
       bool is_slot_kept = worker->seconds_per_work < quick_limit && free_count == 1 && stream_count > 0;
       double cost =
           parameters.decode_cost * worker->measured_step_seconds * (1 + parameters.batch_slowdown * stream_count);
-      cost +=
-          parameters.standby_cost * (free_count - worker->count_idle_slots() + is_slot_kept) + worker->standby_count;
-      cost = (cost - lends_ordinary_slots * parameters.packing_discount * stream_count) / prefill_scale;
+      cost += parameters.standby_cost * (free_count - worker->count_idle_slots() + is_slot_kept);
+      cost /= prefill_scale;
       double disruption_factor = std::max(1.0, prefill_seconds - parameters.disruptive_prefill_seconds / 2);
       cost += parameters.interference_cost * prefill_seconds * stream_count * disruption_factor;
       cost += parameters.reserve_cost * worker->is_in_reserve;
@@ -110,7 +109,7 @@ struct Pool {
       if (cost >= choice.cost) continue;
       double speed = median_seconds_per_work / worker->seconds_per_work;
       double used_share = (stream_count + 1) / std::min<double>(worker->slot_count, median_slot_count);
-      cost += parameters.speed_cost * (exponent == 1 ? speed : std::pow(speed, exponent)) * used_share;
+      cost += parameters.speed_cost * prefill_scale * speed * speed * used_share;
       choice.keep_cheaper({worker, cost});
     }
     return choice.worker;
@@ -119,7 +118,8 @@ struct Pool {
   // The result's cost is its predicted time to first token, at most `max_seconds`.
   Choice select_replacement(const Stream& stream, double max_seconds) const {
     double token_count = stream.count_context_tokens(), work = compute_work(token_count);
-    double target_seconds = std::min(parameters.handoff_target_seconds * compute_burst_factor(), max_seconds);
+    double target_seconds =
+        std::min(parameters.handoff_target_seconds * compute_burst_factor(stream.is_priority), max_seconds);
     auto predict_seconds = [&](Worker* worker) {
       return worker->predict_wait_seconds() + worker->predict_prefill_seconds(0, token_count);
     };
@@ -143,29 +143,39 @@ struct Pool {
       return std::sqrt(std::min(1.0, count / slot_count / parameters.ample_share));
     };
     if (available_slot_count <= 0 || compute_burst_factor() >= 2) return NEVER;
-    double work = get_standby_work() / compute_factor(available_slot_count);
-    if (is_standby_slot) return count_tokens(work * parameters.standby_slot_threshold_factor);
-    if (!lends_ordinary_slots || delay_budget < 0 || idle_slot_count <= 0) return NEVER;
-    return count_tokens(work / compute_factor(idle_slot_count));
+    double work = get_standby_work(), factor = compute_factor(available_slot_count);
+    if (is_standby_slot) return count_tokens(work / factor * parameters.standby_slot_threshold_factor);
+    if (delay_budget < 0 || idle_slot_count <= 0) return NEVER;
+    if (!lends_ordinary_slots) work = std::max(work, parameters.long_stall_seconds / quick_seconds_per_work);
+    return count_tokens(work / factor / compute_factor(idle_slot_count));
   }
 
   Choice select_standby(const Stream& stream, double threshold_factor) const {
     double token_count = stream.count_context_tokens();
-    if (token_count / threshold_factor < count_min_standby_tokens(true)) return {};
-    bool uses_any_slot = token_count / threshold_factor >= count_min_standby_tokens(false);
+    double rank = stream.count_ranked_tokens() / threshold_factor;
+    if (stream.is_priority ? available_slot_count <= 0 : rank < count_min_standby_tokens(true)) return {};
+    bool uses_any_slot = stream.is_priority || rank >= count_min_standby_tokens(false);
     double slack_seconds = stream.token_count > 0 ? 0 : std::max(0.0, stream.predicted_at - now);
-    double weight = parameters.exposure_cost * std::pow(compute_work(token_count) * quick_seconds_per_work, 2);
+    double work = compute_work(token_count), risked_seconds = work * quick_seconds_per_work;
+    double weight = parameters.exposure_cost * std::pow(risked_seconds, 2) / prefill_scale;
+    double round_trip_cost = parameters.round_trip_cost, stream_cost = 0;
+    if (stream.is_priority) {
+      risked_seconds += parameters.priority_risk_seconds;
+      weight = parameters.priority_exposure_cost * std::pow(risked_seconds, 2) / prefill_scale;
+      round_trip_cost = parameters.priority_round_trip_cost;
+      stream_cost = parameters.priority_stream_cost;
+    }
     Choice choice;
     for (Worker* worker : workers) {
       bool has_slot = worker->has_free_standby_slot() || (uses_any_slot && worker->count_idle_slots() > 0);
       if (!has_slot || worker->is_in_reserve || worker == stream.primary) continue;
       double seconds = worker->get_chunk_wait_seconds() + worker->stream_queue_seconds + worker->standby_queue_seconds;
       double cost = weight * std::max(0.0, seconds + worker->predict_prefill_seconds(0, token_count) - slack_seconds);
-      cost += parameters.round_trip_cost * worker->round_trip_seconds;
-      if (!worker->has_free_standby_slot()) {
+      cost += round_trip_cost * worker->round_trip_seconds + stream_cost * worker->stream_count;
+      if (!worker->has_free_standby_slot())
         cost += parameters.standby_speed_cost * median_seconds_per_work / worker->seconds_per_work;
-        cost += parameters.standby_stream_cost * worker->stream_count;
-      }
+      cost += work * worker->seconds_per_work / prefill_scale *
+              (parameters.standby_work_cost + parameters.standby_delay_cost * worker->stream_count);
       choice.keep_cheaper({worker, cost});
     }
     return choice;

@@ -41,7 +41,8 @@ class ModelRun:
         mode_shares = [0.0] * len(set(MODE_INDEXES.values()))
         for mode, share in self._storm.modes.items():
             mode_shares[MODE_INDEXES[mode]] += share
-        samples["probe_weight"] = mode_shares * (len(samples["probe"]) // len(mode_shares))
+        for name in ("probe", "priority_probe"):
+            samples[f"{name}_weight"] = mode_shares * (len(samples[name]) // len(mode_shares))
         if self._storm.start_s >= DIP_BASELINE_SECONDS:
             samples["dip"] = [_compute_dip(samples["tokens"], self._storm.start_s)]
         return samples
@@ -65,7 +66,6 @@ def summarize_samples(samples_by_run):
         for name, values in run_samples.items():
             samples[name] += values
     figures = {
-        "storm_p99": np.quantile(samples["probe"], 0.99, weights=samples["probe_weight"], method="inverted_cdf"),
         "mean_duration": np.mean(samples["duration"]),
         "first_token_p50": np.median(samples["first_token"]),
         "first_token_p99": np.quantile(samples["first_token"], 0.99),
@@ -74,6 +74,9 @@ def summarize_samples(samples_by_run):
     }
     if samples["dip"]:
         figures["dip_percent"] = 100 * np.mean(samples["dip"])
-    if samples["burst"]:
-        figures["burst_p99"] = np.quantile(samples["burst"], 0.99, method="inverted_cdf")
+    for prefix in ("", "priority_"):
+        for name, sample_name in (("storm", f"{prefix}probe"), ("burst", f"{prefix}burst")):
+            if stalls := samples[sample_name]:
+                weights = samples[f"{sample_name}_weight"] or None
+                figures[f"{prefix}{name}_p99"] = np.quantile(stalls, 0.99, weights=weights, method="inverted_cdf")
     return {name: round(float(value), 3) for name, value in figures.items()}

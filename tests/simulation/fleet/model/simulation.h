@@ -8,14 +8,17 @@
 #include "stalls.h"
 
 constexpr double ADMISSION_SECONDS = 0.1, STANDBY_RETRY_SECONDS = 1, STEP_SAMPLE_WEIGHT = 0.15;
+constexpr int REVIEWS_PER_SECOND = 4;
 
 // For each drop mode, the stall of one stream.
-using Stalls = std::array<double, DROP_MODE_COUNT>;
+struct Stalls : std::array<double, DROP_MODE_COUNT> {
+  const char* name_prefix = "";
+};
 
 struct Simulation {
   std::vector<Pool> pools;
   std::vector<Worker> workers;
-  bool is_alarm = false;
+  bool is_alarm = false, grants_standbys = false;
   double token_count = 0, useful_seconds = 0, discarded_seconds = 0;
   std::mt19937 random;
 
@@ -42,16 +45,19 @@ struct Simulation {
     stream.predicted_at = now + ADMISSION_SECONDS + worker->predict_wait_seconds() +
                           worker->predict_prefill_seconds(0, stream.prompt_token_count);
     add_job(*worker, stream, ADMISSION_SECONDS, false);
+    double min_token_count = stream.is_priority ? 0 : stream.pool->count_min_standby_tokens(has_standby_slots);
+    if (grants_standbys && stream.prompt_token_count >= min_token_count)
+      start_standby(stream, ADMISSION_SECONDS + worker->round_trip_seconds + COMMIT_SECONDS);
   }
 
-  void check_pools(bool grants_standbys, bool lends_ordinary_slots) {
-    bool has_standby_slots = false;
+  void check_pools(bool lends_ordinary_slots) {
+    review_count++;
     for (Worker& worker : workers) {
       decode_tokens(worker);
       if (worker.decoding_count && !worker.chunk_stream)
         worker.measured_step_seconds =
             std::lerp(worker.measured_step_seconds, worker.compute_decode_seconds(), STEP_SAMPLE_WEIGHT);
-      if (worker.standby_count) extend_standbys(worker);
+      if ((review_count + (worker.pool - pools.data())) % REVIEWS_PER_SECOND == 0) extend_standbys(worker);
       has_standby_slots |= worker.standby_slot_count > 0;
     }
     double min_token_count = NEVER;
@@ -60,7 +66,8 @@ struct Simulation {
       pool.count_slots();
       min_token_count = std::min(min_token_count, pool.count_min_standby_tokens(has_standby_slots));
     }
-    if (grants_standbys && min_token_count < NEVER) start_standbys(min_token_count);
+    bool is_due = lends_ordinary_slots || has_standby_slots || review_count % REVIEWS_PER_SECOND == 0;
+    if (grants_standbys && is_due && min_token_count < NEVER) start_standbys(min_token_count);
   }
 
   // Returns the stalls of the worker's streams if it failed now, and changes nothing. The first token's wait is none.
@@ -69,9 +76,9 @@ struct Simulation {
     std::vector<Replacement> reservations;
     for (Stream* stream : list_streams(worker)) {
       auto [other, seconds] = find_replacement(*stream);
-      stalls.emplace_back();
+      stalls.emplace_back().name_prefix = stream->is_priority ? "priority_" : "";
       for (int mode = 0; mode < DROP_MODE_COUNT && stream->token_count > 0; mode++)
-        stalls.back()[mode] = compute_stall_seconds(worker, mode, seconds, is_alarm);
+        stalls.back()[mode] = compute_stall_seconds(*stream, mode, seconds, is_alarm);
       if (!other || other == stream->standby) continue;
       reservations.insert(reservations.begin(), {other, other->stream_queue_seconds});
       other->stream_queue_seconds += other->compute_prefill_seconds(0, stream->count_context_tokens());
@@ -111,9 +118,11 @@ struct Simulation {
  private:
   using Event = std::pair<double, Worker*>;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events;
+  long review_count = 0;
+  bool has_standby_slots = false;
 
   static void sort_longest_first(std::vector<Stream*>& streams) {
-    std::ranges::stable_sort(streams, std::greater{}, &Stream::count_context_tokens);
+    std::ranges::stable_sort(streams, std::greater{}, &Stream::count_ranked_tokens);
   }
 
   static std::vector<Stream*> list_streams(const Worker& worker) {
@@ -199,7 +208,7 @@ struct Simulation {
     (is_standby ? worker.standby_count : worker.stream_count)++;
     (is_standby ? stream.standby : stream.primary) = &worker;
     while (worker.standby_count && worker.count_idle_slots() < 0) {
-      auto rank_job = [](const Job& job) { return job.is_standby ? job.end_position : NEVER; };
+      auto rank_job = [](const Job& job) { return job.is_standby ? job.stream->count_ranked_tokens() : NEVER; };
       remove_job(*std::ranges::min(worker.jobs, {}, rank_job).stream, true);
     }
     start_step(worker);
@@ -230,7 +239,8 @@ struct Simulation {
     for (Job& job : worker.jobs) {
       double end = job.stream->count_context_tokens();
       double lag_seconds = (compute_work(end) - compute_work(job.end_position)) * worker.seconds_per_work;
-      if (!job.is_standby || lag_seconds <= parameters.max_lag_seconds) continue;
+      double max_seconds = job.stream->is_priority ? parameters.max_priority_lag_seconds : parameters.max_lag_seconds;
+      if (!job.is_standby || lag_seconds <= max_seconds) continue;
       if (!job.is_prefilling()) job.chunked_token_count = job.free_chunk_count = 0;
       job.end_position = end;
       start_step(worker);
@@ -242,20 +252,22 @@ struct Simulation {
     for (const Worker& worker : workers)
       for (const Job& job : worker.jobs) {
         bool is_due = !job.stream->standby && now >= std::max(job.start_time, job.stream->standby_retry_at);
-        if (is_due && job.stream->count_context_tokens() >= min_token_count) streams.push_back(job.stream);
+        if (is_due && job.stream->count_ranked_tokens() >= min_token_count) streams.push_back(job.stream);
       }
     sort_longest_first(streams);
     std::vector<int> attempt_counts(pools.size());
-    for (Stream* stream : streams) {
-      if (++attempt_counts[stream->pool - pools.data()] > parameters.max_starts_per_round) continue;
-      const std::vector<Pool*>& neighbors = stream->pool->neighbors;
-      Worker* worker = stream->pool->select_standby(*stream, 1).worker;
-      if (!worker && !neighbors.empty())
-        worker = neighbors[random() % neighbors.size()]->select_standby(*stream, parameters.at_risk_factor).worker;
-      if (!worker) continue;
-      worker->pool->idle_slot_count -= !worker->has_free_standby_slot();
-      worker->pool->delay_budget -= worker->stream_count;
-      add_job(*worker, *stream, 0, true);
-    }
+    for (Stream* stream : streams)
+      if (++attempt_counts[stream->pool - pools.data()] <= parameters.max_starts_per_round) start_standby(*stream, 0);
+  }
+
+  void start_standby(Stream& stream, double delay_seconds) {
+    const std::vector<Pool*>& neighbors = stream.pool->neighbors;
+    Worker* worker = stream.pool->select_standby(stream, 1).worker;
+    if (!worker && !neighbors.empty())
+      worker = neighbors[random() % neighbors.size()]->select_standby(stream, parameters.at_risk_factor).worker;
+    if (!worker) return;
+    worker->pool->idle_slot_count -= !worker->has_free_standby_slot();
+    worker->pool->delay_budget -= worker->stream_count;
+    add_job(*worker, stream, delay_seconds, true);
   }
 };

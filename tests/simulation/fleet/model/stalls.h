@@ -29,7 +29,8 @@ inline Replacement find_replacement(const Stream& stream) {
   Pool& pool = *stream.pool;
   double standby_seconds = stream.standby ? compute_promotion_seconds(stream) : NEVER;
   Choice choice = pool.select_replacement(stream, standby_seconds - parameters.min_gain_seconds);
-  if (!stream.standby && choice.cost > parameters.comparison_threshold_seconds * pool.compute_burst_factor()) {
+  double burst_factor = pool.compute_burst_factor(stream.is_priority);
+  if (!stream.standby && choice.cost > parameters.comparison_threshold_seconds * burst_factor) {
     double max_seconds = choice.cost - parameters.min_gain_seconds;
     for (Pool* other : pool.neighbors) choice.keep_cheaper(other->select_replacement(stream, max_seconds));
   }
@@ -39,8 +40,9 @@ inline Replacement find_replacement(const Stream& stream) {
   return {worker, seconds + (worker->pool == &pool ? 0 : COMMIT_SECONDS / 2)};
 }
 
-// `worker` fails now, and its replacement responds `replacement_seconds` after it is asked.
-inline double compute_stall_seconds(const Worker& worker, int mode, double replacement_seconds, bool is_alarm) {
+// The stream's worker fails now, and its replacement responds `replacement_seconds` after it is asked.
+inline double compute_stall_seconds(const Stream& stream, int mode, double replacement_seconds, bool is_alarm) {
+  const Worker& worker = *stream.primary;
   double step_seconds =
       worker.chunk_stream ? worker.event_time - worker.step_start_time : worker.compute_decode_seconds();
   double token_age_seconds = worker.chunk_stream ? now - worker.step_start_time : step_seconds / 2;
@@ -53,5 +55,5 @@ inline double compute_stall_seconds(const Worker& worker, int mode, double repla
     seconds += is_alarm && !worker.chunk_stream ? ALARM_DETECTION_SECONDS : CALM_DETECTION_SECONDS;
     seconds += token_age_seconds - std::fmod(token_age_seconds, REPORT_INTERVAL_SECONDS);
   }
-  return std::max(parameters.fence_delay_seconds, seconds);
+  return std::max(stream.is_priority ? parameters.priority_fence_delay_seconds : parameters.fence_delay_seconds, seconds);
 }

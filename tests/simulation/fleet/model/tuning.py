@@ -8,8 +8,8 @@ LOG_DEVIATION = 0.15
 
 def compute_loss(storm, calm):
     """In seconds of mean duration. The calm fleet counts too, or a slower one would win by its smaller dip."""
-    loss = storm["mean_duration"] + 0.8 * calm["mean_duration"] + 25 * storm["storm_p99"] + 3 * calm["storm_p99"]
-    return loss + 0.18 * max(0, storm["dip_percent"] - 7) + 2 * max(0, storm["first_token_p99"] - 2.3)
+    loss = storm["mean_duration"] + 0.8 * calm["mean_duration"] + 35 * storm["storm_p99"] + 3 * calm["storm_p99"]
+    return loss + 0.03 * max(0, storm["dip_percent"] - 12) + 2 * max(0, storm["first_token_p99"] - 2.3)
 
 
 def tune_parameters(initial_values, measure_losses, generation_count):
