@@ -202,6 +202,18 @@ def test_huge_context_gets_no_standby_that_would_slow_another_stream_for_long():
 
 
 @pytest.mark.usefixtures("single_pool")
+def test_new_stream_evicts_a_standby_that_would_slow_it_for_long():
+    cluster = create_cluster(warm_standbys="during_losses")
+    open_stream(cluster, prompt_length=30_000)
+    cluster.advance_time(1)
+    assert len(list_standbys(cluster)) == 1
+
+    start_stream(cluster, prompt_length=20)
+
+    assert not list_standbys(cluster)
+
+
+@pytest.mark.usefixtures("single_pool")
 def test_standbys_that_delay_other_streams_prefill_one_after_another():
     cluster = create_cluster(worker_count=3, warm_standbys="during_losses", decode_tokens_per_second=20, slot_count=4)
     remote_workers = [cluster.add_worker(router=router) for router in 2 * cluster.routers[1:]]

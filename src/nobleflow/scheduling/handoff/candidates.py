@@ -37,7 +37,6 @@ class HandoffContext:
     penalties: Penalties
     permits: PermitCoordinator
     grants: GrantTable = field(default_factory=GrantTable)
-    next_standby_review_at: float = -inf
 
 
 class SlotQuery(NamedTuple):

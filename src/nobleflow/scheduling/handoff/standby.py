@@ -14,8 +14,6 @@ _MAX_PRIORITY_LAG_SECONDS = 0.01
 _SUSPICION_TIMEOUT_SECONDS = 1.0
 """Most late workers recover sooner than another could repeat their prefill."""
 _RETRY_SECONDS = 1.0
-_CALM_REVIEW_SECONDS = 1.0
-"""A review reads every stream. While standbys are rare, most start with their stream and need none."""
 _MAX_STARTS_PER_ROUND = 24
 _SHORT_CHUNK_FACTOR = 1.2
 """Predictions assume whole chunks. A standby is usually on a slow worker, where the time limit adds many."""
@@ -39,7 +37,7 @@ class WarmStandby:
         """Return 0 unless the stream could use a standby of `pool_key` now. A priority stream counts as infinite."""
         if self.job or not self._primary or now < self._retry_at or pool_key != self._candidates.pool_key:
             return 0
-        if self._candidates.attempts.harmed_worker_ids:
+        if self._candidates.attempts.harmed_worker_ids or self._stream.max_tokens == 1:  # One token cannot stall.
             return 0
         return inf if self._stream.request.is_priority else self._stream.context_token_count
 
@@ -120,10 +118,8 @@ class WarmStandby:
 
 def start_standbys(context: HandoffContext, list_standbys: Callable[[], Iterable[WarmStandby]], now: float) -> None:
     """Ask for the standbys that this pool or a neighbor would grant, by their rank. Call it a few times a second."""
-    if is_review_due := now >= context.next_standby_review_at:
-        context.next_standby_review_at = now + _CALM_REVIEW_SECONDS
     for pool_key, pool in context.directory.local_pools.items():
-        if not (is_review_due or pool.expects_many_standbys):
+        if not pool.start_standby_review(now):
             continue
         loads = context.directory.get_neighbor_loads(pool_key).values()
         thresholds = [pool.min_standby_tokens, *(load.min_standby_tokens for load in loads)]

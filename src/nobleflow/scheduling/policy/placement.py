@@ -216,7 +216,7 @@ def _bound_standby_costs(
     return costs
 
 
-def is_disruptive(pool: PoolSnapshot, worker: WorkerView, token_count: int) -> bool:
-    """Return whether the prefill would slow the worker's other streams for long."""
-    seconds = worker.estimates.predict_prefill_seconds(0, token_count)
+def is_disruptive(pool: PoolSnapshot, worker: WorkerView, token_count: int, position: int = 0) -> bool:
+    """Return whether the prefill from `position` on would slow the worker's other streams for long."""
+    seconds = worker.estimates.predict_prefill_seconds(position, token_count)
     return worker.stream_count > 0 and seconds > _DISRUPTIVE_PREFILL_SECONDS * pool.prefill_scale

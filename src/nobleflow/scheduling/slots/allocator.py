@@ -84,6 +84,10 @@ class SlotAllocator:
         if victim:
             session.preempt_job(victim, now)
         session.hold_slot(request, leader_id, now)
+        for job in list(worker.prefilling_jobs) if worker.standby_count else ():
+            position = job.prefill_position
+            if job.is_standby and placement.is_disruptive(pool.snapshot, worker, job.context_token_count, position):
+                session.preempt_job(job, now)
         pool.record_grant(request, worker)
         return OfferSlot(
             request.receipt,

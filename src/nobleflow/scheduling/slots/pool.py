@@ -44,6 +44,8 @@ _RECENT_JOB_COUNT = 200
 """The typical prompt and the workers' shares are averages over about this many jobs."""
 _REFERENCE_PREFILL_SECONDS = 0.6
 _QUICK_SHARE = 0.03
+_CALM_STANDBY_REVIEW_SECONDS = 1.0
+"""A review reads every stream. While standbys are rare, most start with their stream and need none."""
 
 
 class WorkerPool:
@@ -87,6 +89,7 @@ class WorkerPool:
         self._delay_budget, self._grants_standbys = 0.0, False
         self.lends_ordinary_slots = False
         """To the warm standbys of contexts of the usual length. Long ones and priority streams always get them."""
+        self._next_standby_review_at = -inf
         self.min_standby_tokens = 0
         """As of the last `check_fleet`."""
         self._exported_shares: dict[ProcessId, float] = {}
@@ -257,9 +260,11 @@ class WorkerPool:
 
     # Slots for warm standbys.
 
-    @property
-    def expects_many_standbys(self) -> bool:
-        return self.lends_ordinary_slots or self._standby_slot_count > 0
+    def start_standby_review(self, now: float) -> bool:
+        """Return whether it is time to look for streams that lack a standby."""
+        if is_due := self.lends_ordinary_slots or self._standby_slot_count > 0 or now >= self._next_standby_review_at:
+            self._next_standby_review_at = now + _CALM_STANDBY_REVIEW_SECONDS
+        return is_due
 
     def _count_min_standby_tokens(self) -> int:
         """Return the shortest context that gets a standby here now, or 0 if none does."""
@@ -341,7 +346,7 @@ class WorkerPool:
         counts = [worker.history.count_recent_gaps(now) for worker in workers]
         rate = compute_rate_per_gap(counts + [0] * (len(self.workers) - len(workers)), now - self._first_join_at)
         for worker, count in zip(workers, counts, strict=True):
-            worker.row.gaps_per_second = rate * count
+            worker.set_gap_rate(rate * count)
 
     def rank_workers(self) -> None:
         """Take the snapshot, and choose the reserve and the step time that counts as slow."""

@@ -91,6 +91,9 @@ class WorkerState:
         self.history.decay_recent_jobs(job_decay_factor)
         self.row.recent_job_count, self.row.is_in_reserve = self.history.recent_job_count, is_in_reserve
 
+    def set_gap_rate(self, gaps_per_second: float) -> None:
+        self.row.gaps_per_second = gaps_per_second
+
     def record_job(self, *, is_standby: bool) -> None:
         self.history.record_job(is_standby=is_standby)
         self.row.recent_job_count = self.history.recent_job_count
