@@ -16,7 +16,7 @@ from audit.procedures import ProcedureRunner
 from audit.records import write_record
 
 DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
-CHILD_EXIT_PATTERN = re.compile(r'^.*"(?:router process|ledger service|etcd|Patroni) exited.*', re.MULTILINE)
+CHILD_EXIT_PATTERN = re.compile(r'^.*"(?:router process|ledger service|postgres|etcd|Patroni) exited.*', re.MULTILINE)
 
 
 def build_isolated_command(arguments: list[str]) -> list[str]:

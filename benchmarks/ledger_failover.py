@@ -2,9 +2,9 @@
 
 Usage: python -m benchmarks.ledger_failover [--trials 5] [--operations-per-second 8000] [FAULT ...]
 
-Each fault gets a fresh cluster. A trial injects the fault under load, undoes it 6 s later and waits until the node is
-a synchronous standby again. It reports the longest gap between acknowledged reservations that began during the fault
-(outage), and the longest that ended after it. The latter includes stalls of the disk that the three nodes share.
+Each fault gets a fresh cluster. A trial injects the fault under load, undoes it after 6 s or more, and waits until the
+node is a synchronous standby again. It reports the longest gap between acknowledged reservations that began during the
+fault (outage), and the longest that ended after it. The latter includes stalls of the disk that the three nodes share.
 """
 
 import argparse
@@ -14,30 +14,69 @@ import json
 import os
 import random
 import signal
+import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from benchmarks.ledger_faults import delay_links, get_log_sizes, slow_down_standby, wait_for_promotion
 from benchmarks.ledger_load import LedgerLoad, wait_until_fully_replicated
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.node import LedgerNode
 from nobleflow.network.event_loop import run_event_loop
 
 ACTIONS = ("kill", "pause", "short_pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")
-FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")] + ["kill:all", "none:all"]
+FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")]
+FAULTS += ["slow_disk:standby", "slow_links:standby", "slow_links:primary", "kill:all", "none:all", "starve:all"]
+FAULTS += ["pause_successor:primary", "slow_successor:primary"]
 FAULT_SECONDS = 6.0
+SLOW_ROUND_TRIP_SECONDS = 0.6
+BUSY_PROCESSES_PER_CORE = 15
 
 
 @contextlib.asynccontextmanager
 async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNode]) -> AsyncIterator[None]:
-    if action == "none":  # Shows how often the watchdog suspects a healthy primary.
+    others = [node for node in cluster.ledger_nodes if node not in nodes]
+    log_sizes = get_log_sizes(others)
+    if action in ("none", "starve"):  # Shows how often the standbys replace a healthy primary.
+        process_count = BUSY_PROCESSES_PER_CORE * len(os.sched_getaffinity(0)) * (action == "starve")
+        command = ["setpriv", "--pdeathsig=KILL", "sh", "-c", "while :; do :; done"]
+        processes = [subprocess.Popen(command, start_new_session=True) for _ in range(process_count)]
         await asyncio.sleep(60)
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
         yield
+    elif action == "slow_disk":
+        async with slow_down_standby(nodes[0], 0.9):
+            yield
+    elif action == "slow_links":
+        async with delay_links(cluster.ledger_nodes) as delays:
+            delays.set_round_trip(nodes[0], others, SLOW_ROUND_TRIP_SECONDS)
+            yield
+            await asyncio.sleep(FAULT_SECONDS)
+    elif action == "pause_successor":  # It is paused at its promotion, and the first primary resumes.
+        nodes[0].pause()
+        successor = await wait_for_promotion(others, log_sizes)
+        successor.pause()
+        nodes[0].resume()
+        yield
+        await asyncio.sleep(FAULT_SECONDS)
+        successor.resume()
+    elif action == "slow_successor":  # Its links slow down at its promotion, and the first primary restarts.
+        async with delay_links(cluster.ledger_nodes) as delays:
+            await cluster.kill(nodes)
+            successor = await wait_for_promotion(others, log_sizes)
+            delays.set_round_trip(successor, cluster.ledger_nodes, SLOW_ROUND_TRIP_SECONDS)
+            await cluster.restart(nodes[0])
+            yield
+            await asyncio.sleep(3 * FAULT_SECONDS)
     elif action == "short_pause":  # The node resumes while the others are replacing it.
         nodes[0].pause()
-        await asyncio.sleep(random.uniform(0.9, 1.5))
+        await asyncio.sleep(random.uniform(0.3, 0.8))
         nodes[0].resume()
         yield
     elif action == "pause":
@@ -75,7 +114,7 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
         async with load.run():
             for trial_index in range(trial_count):
                 nodes = await wait_until_fully_replicated(cluster)
-                await load.wait_for_progress(2 + random.random())  # Varies the phase of Patroni's loop.
+                await load.wait_for_progress(2 + random.random())  # Varies the phase of the heartbeats.
                 targets = {"primary": nodes[:1], "standby": [nodes[1 + trial_index % 2]], "all": nodes}[role]
                 start_time = time.monotonic()
                 async with inject_fault(cluster, action, targets):
@@ -89,7 +128,7 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
                 outages.append(round(load.get_longest_outage(start_time, return_time), 2))
                 rejoin_gaps.append(round(load.get_longest_outage(return_time, end_time), 2))
         violations = await load.find_violations()
-        failover_count = sum(node.log_file.read_bytes().count(b"leader lock revoked") for node in cluster.ledger_nodes)
+        failover_count = sum(node.log_file.read_bytes().count(b"server promoted") for node in cluster.ledger_nodes) - 1
     result = {
         "fault": fault,
         "outage_seconds": outages,

@@ -25,21 +25,20 @@ from nobleflow.localcluster.node import LedgerNode
 from nobleflow.localcluster.process_tree import signal_processes
 from nobleflow.network.event_loop import run_event_loop
 
-ACTIONS = ("kill", "kill", "power_loss", "pause", "pause_child", "partition", "partition_outbound")
-DURATIONS_SECONDS = (0.1, 1.2, 2, 5, 12, 25)
-"""The longest exceeds the lease of the leader lock."""
+ACTIONS = ("kill", "kill", "power_loss", "stop", "pause", "pause", "pause_child", "partition", "partition_outbound")
+DURATIONS_SECONDS = (0.1, 0.5, 0.6, 1.2, 2, 5, 12)
+"""Two end during a failover, and the longest exceeds every timeout."""
 ISOLATIONS: dict[str, Isolation] = {"partition": "peers", "partition_outbound": "peers_outbound"}
 
 
 async def pause_child(node: LedgerNode, random: Random, duration_seconds: float) -> None:
-    """Pause only the ledger service, etcd, or Patroni. PostgreSQL keeps running."""
+    """Pause only the supervisor, the ledger service, or one process of PostgreSQL."""
     with contextlib.suppress(psutil.Error):
-        children = psutil.Process(node.pid).children()
-        for child in random.sample(children, min(len(children), 1)):
-            processes = [process for process in (child, *child.children()) if process.name() != "postgres"]
-            signal_processes(processes, signal.SIGSTOP)
-            await asyncio.sleep(duration_seconds)
-            signal_processes(processes, signal.SIGCONT)
+        supervisor = psutil.Process(node.pid)
+        process = random.choice([supervisor, random.choice([supervisor, *supervisor.children(recursive=True)])])
+        signal_processes([process], signal.SIGSTOP)
+        await asyncio.sleep(duration_seconds)
+        signal_processes([process], signal.SIGCONT)
 
 
 async def run_round(cluster: LocalCluster, random: Random) -> None:
@@ -49,7 +48,7 @@ async def run_round(cluster: LocalCluster, random: Random) -> None:
     async def inject_faults(node_index: int, random: Random) -> None:
         node = cluster.ledger_nodes[node_index]
         for _ in range(random.randint(0, 3)):
-            await asyncio.sleep(random.uniform(0, 7))
+            await asyncio.sleep(random.uniform(0, random.choice([1, 7])))
             action, duration_seconds = random.choice(ACTIONS), random.choice(DURATIONS_SECONDS)
             disks: list[DiskState] = ["snapshot", "empty"] if node is unreliable_node else ["intact"]
             disk = random.choice(disks)
@@ -65,6 +64,9 @@ async def run_round(cluster: LocalCluster, random: Random) -> None:
                 await asyncio.sleep(duration_seconds)
                 await partition.heal()
             else:
+                if action == "stop":
+                    node.send_signal(signal.SIGTERM)
+                    await node.wait_for_exit()
                 await cluster.kill([node], power_loss=action == "power_loss")
                 await asyncio.sleep(duration_seconds)
                 await cluster.restart(node, disk=disk)

@@ -79,6 +79,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Failover time](ledger-failover-time.md) | Failing over sooner than Patroni's 20 s lease |
 | [Start gate](ledger-failover-start-gate.md) | Ledger nodes with old or empty disks |
 | [Node processes](ledger-failover-processes.md) | PostgreSQL, Patroni and etcd as one process group with one secret |
+| [Election](ledger-failover-election.md) | One quorum rule instead of Patroni and etcd, and the upgrade to it |
 
 | Clients and workers | |
 |---|---|

@@ -1,6 +1,8 @@
 # latency-1: A slow primary that has no synchronous standby yet cannot be replaced
 
-Status: open
+Status: fixed from cluster version 2 on, by [the election](../ledger-failover-election.md) that replaces Patroni and etcd. The test is
+`test_successor_with_slow_links_commits_and_the_restarted_node_joins`, on real nodes, in `tests/integration/test_ledger_node_availability.py`.
+The rest of this entry describes version 1.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # links-3: a slow primary keeps etcd's leadership if the standbys' own link takes 150 to 300 ms
 
-Status: open
+Status: fixed from cluster version 2 on, by [the election](../ledger-failover-election.md) that replaces Patroni and etcd. The test is
+`test_primary_with_slow_links_hands_over_to_a_faster_link`, on real nodes, in `tests/integration/test_ledger_node_availability.py`.
+The rest of this entry describes version 1.
 
 **Found by** an independent tester of the fixes to the ledger nodes (a model).
 

@@ -1,6 +1,8 @@
 # links-4: with slow links between all nodes, a primary that commits nothing is not replaced
 
-Status: open
+Status: fixed from cluster version 2 on, by [the election](../ledger-failover-election.md) that replaces Patroni and etcd. The test is
+`test_primary_that_commits_nothing_is_replaced_although_all_links_are_slow`, on real nodes, in `tests/integration/test_ledger_node_availability.py`.
+The rest of this entry describes version 1.
 
 **Found by** an independent tester of the fixes to the ledger nodes (a model).
 

@@ -1,6 +1,8 @@
 # money-4: two running ledger nodes stay stopped if the successor pauses at its promotion
 
-Status: open
+Status: fixed from cluster version 2 on, by [the election](../ledger-failover-election.md) that replaces Patroni and etcd. The test is
+`test_two_nodes_continue_while_the_successor_is_paused_at_its_promotion`, on real nodes, in `tests/integration/test_ledger_node_availability.py`.
+The rest of this entry describes version 1.
 
 **Found by** an independent tester of the ledger (a model).
 

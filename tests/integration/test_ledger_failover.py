@@ -65,7 +65,7 @@ async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_
 
         os.killpg(primary_pid, signal.SIGKILL)
         await wait_until(lambda: not any(process.is_running() for process in processes))
-        # It returns at once, with a disk that lacks acknowledged commits, and may still hold the leader lock.
+        # It returns at once, with a disk that lacks acknowledged commits.
         await cluster.restart(primary, disk="snapshot")
         await load.wait_for_progress()
         assert [(item.process, item.exit_code) for item in primary.pop_unplanned_exits()] == [("main", -signal.SIGKILL)]
@@ -78,7 +78,7 @@ async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_clus
         [subreaper] = [
             process
             for process in psutil.Process(standby.pid).children()
-            if "nobleflow.ledger.node.patroni_main" in process.cmdline()
+            if str(find_postgres_directory() / "postgres") in process.cmdline()
         ]
         servers = list_descendants(subreaper.pid)
         assert "postgres" in [process.name() for process in servers]
@@ -86,7 +86,7 @@ async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_clus
         subreaper.kill()
 
         await wait_until(lambda: not any(process.is_running() for process in servers))
-        await wait_until(lambda: [item.process for item in standby.pop_unplanned_exits()] == ["Patroni"])
+        await wait_until(lambda: [item.process for item in standby.pop_unplanned_exits()] == ["postgres"])
 
 
 async def test_paused_primary_is_replaced_and_acknowledges_nothing_after_it_resumes(
@@ -145,7 +145,7 @@ async def test_rolled_back_standby_is_not_promoted_while_the_other_standby_is_la
 
 
 async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(start_cluster: ClusterFactory) -> None:
-    """The stale node never restarted, and both disks still list it as a synchronous standby."""
+    """The stale node never restarted, and still knows only the old term."""
     cluster = await start_ledger(start_cluster)
     async with run_verified_load(cluster) as load:
         primary, rolled_back, stale = await wait_until_fully_replicated(cluster)
@@ -174,7 +174,7 @@ async def test_cluster_forms_again_while_one_node_is_empty_and_another_has_diver
         await cluster.create_wallet(1)
         await cluster.kill([intact, emptied])
 
-        # Before it rewinds a former primary, Patroni completes its crash recovery and starts it as a standby.
+        # The former primary gets WAL beyond the start of its successor's timeline, and that timeline's history.
         directory = diverged.data_directory / "servers/postgres"
         (directory / "postmaster.pid").unlink()
         single_user_mode = [find_postgres_directory() / "postgres", "--single", "-D", directory, "postgres"]

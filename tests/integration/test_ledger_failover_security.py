@@ -3,7 +3,6 @@
 import ssl
 from pathlib import Path
 
-import aiohttp
 import asyncpg
 import pytest
 
@@ -14,30 +13,8 @@ from nobleflow.localcluster import LocalCluster
 from nobleflow.network.secrets_file import get_ledger_secrets_file, write_secrets
 from nobleflow.protocol.credentials import LedgerSecrets, generate_secret
 from tests.conftest import ClusterFactory
+from tests.support.integration.ledger_scenarios import list_accepting_servers
 from tests.support.waiting import wait_until
-
-
-async def list_accepting_servers(member: Member, context: ssl.SSLContext) -> list[str]:
-    urls = {
-        "patroni": f"https://{member.patroni_address}/patroni",
-        "etcd client": f"{member.build_url(member.etcd_client_port)}/version",
-        "etcd peer": f"{member.build_url(member.etcd_peer_port)}/version",
-        "status": f"{member.build_url(member.status_port)}/status",
-    }
-    servers = []
-    async with aiohttp.ClientSession(raise_for_status=True) as session:
-        for server, url in urls.items():
-            try:
-                await (await session.get(url, ssl=context)).read()
-                servers.append(server)
-            except aiohttp.ClientError:
-                pass
-    try:
-        await (await asyncpg.connect(host=member.host, port=member.postgres_port, user="postgres", ssl=context)).close()
-        servers.append("postgres")
-    except (OSError, asyncpg.PostgresError):
-        pass
-    return servers
 
 
 async def change_ledger_secrets(cluster: LocalCluster, ledger_secrets: list[str]) -> None:
@@ -76,4 +53,4 @@ async def test_every_port_accepts_exactly_the_listed_secrets_across_a_rotation(
         await change_ledger_secrets(cluster, [old_secret, new_secret])
         await load.wait_for_progress()
     assert await load.find_violations() == []
-    assert len(await list_accepting_servers(member, new_context)) == 5
+    assert await list_accepting_servers(member, new_context) == ["status", "heartbeats", "postgres"]

@@ -1,11 +1,13 @@
 """Overlapping faults of three real ledger nodes, in a forced order. No acknowledged commit may be lost."""
 
-import asyncio
 import socket
 
 import psutil
+import pytest
 
 from benchmarks.ledger_load import TIMEOUT_SECONDS, wait_until_fully_replicated
+from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.protocol.ledger import GetWallets
 from tests.conftest import ClusterFactory
 from tests.support.integration.ledger_scenarios import (
     assert_balance,
@@ -17,30 +19,25 @@ from tests.support.integration.ledger_scenarios import (
 from tests.support.waiting import wait_until
 
 
-async def test_primary_that_resumes_after_its_lease_cannot_take_a_free_lock(start_cluster: ClusterFactory) -> None:
+async def test_primary_that_resumes_after_its_successor_has_failed_does_not_lose_its_commits(
+    start_cluster: ClusterFactory,
+) -> None:
     cluster, (old_primary, *others) = await start_ledger(start_cluster)
     old_primary.pause()
-    lease_expiry = asyncio.create_task(asyncio.sleep(25))
     new_primary = await wait_for_status(cluster, others, "primary")
     others.remove(new_primary)
     await deposit_credits(cluster, 777)
-    await lease_expiry
     standby = await wait_for_status(cluster, others, "synchronous_standby")
 
-    [subreaper] = [
-        process
-        for process in psutil.Process(standby.pid).children()
-        if "nobleflow.ledger.node.patroni_main" in process.cmdline()
-    ]
-    [patroni] = [process for process in subreaper.children() if process.name() != "postgres"]
+    # Only the standby's server runs, so the old primary does not learn that it was replaced.
+    supervisor = psutil.Process(standby.pid)
+    supervisor.suspend()
     await cluster.kill([new_primary])
-    await asyncio.sleep(2)
-    # The standby revokes the lock, but only the old primary's Patroni competes for it.
-    patroni.suspend()
     old_primary.resume()
-    await asyncio.sleep(3)
-    patroni.resume()
-    await asyncio.sleep(5)
+    with pytest.raises(LedgerUnavailableError):
+        await cluster.ledger_client.execute(GetWallets(["alice"]), timeout_seconds=3)
+    supervisor.resume()
+    assert await wait_for_status(cluster, [old_primary], "synchronous_standby")
     await cluster.restart(new_primary)
     await assert_balance(cluster, 877)
 
@@ -54,7 +51,7 @@ async def test_former_primary_with_an_old_disk_gets_the_commits_that_it_lacks(st
     await primary.wait_for_exit()
     await cluster.restart(primary, disk="snapshot")
     await wait_until_fully_replicated(cluster)
-    await wait_until(lambda: fetch_value(primary, "SELECT count(*) FROM wallets WHERE balance = 877", "nobleflow"))
+    await wait_until(lambda: fetch_value(primary, "SELECT count(*) FROM transfers WHERE amount = 777", "nobleflow"))
 
 
 async def test_nodes_wait_for_an_unreadable_copy_and_keep_unknown_files(start_cluster: ClusterFactory) -> None:

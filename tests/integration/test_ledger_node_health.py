@@ -15,7 +15,7 @@ from benchmarks.ledger_load import (
 )
 from nobleflow.ledger.node.recovery import is_fully_replicated
 from nobleflow.localcluster.system import run_program
-from nobleflow.protocol.ledger import Audit, GetWallets
+from nobleflow.protocol.ledger import Audit, GetWallets, ListTransfers
 from tests.conftest import ClusterFactory
 from tests.support.integration.ledger_scenarios import (
     assert_balance,
@@ -53,7 +53,7 @@ async def test_primary_with_a_full_disk_leaves_the_cluster_until_it_has_space(st
     await deposit_credits(cluster, 777)
     os.unlink(filler_file)
     await assert_balance(cluster, 877)
-    assert {item.process for item in primary.pop_unplanned_exits()} <= {"etcd"}
+    assert {item.process for item in primary.pop_unplanned_exits()} <= {"postgres"}
 
 
 @pytest.mark.parametrize(
@@ -86,10 +86,10 @@ async def test_promoted_node_with_a_zeroed_page_answers_correctly_and_stays_mark
     start_cluster: ClusterFactory,
 ) -> None:
     cluster, (primary, *standbys) = await start_ledger(start_cluster)
-    await fetch_value(primary, "VACUUM FREEZE wallets", "nobleflow")
+    await fetch_value(primary, "VACUUM FREEZE transfers", "nobleflow")
     await fetch_value(primary, "CHECKPOINT")
     position = await fetch_value(primary, "SELECT pg_current_wal_lsn()::text")
-    path = await fetch_value(primary, "SELECT pg_relation_filepath('wallets')", "nobleflow")
+    path = await fetch_value(primary, "SELECT pg_relation_filepath('transfers')", "nobleflow")
     for standby in standbys:
         await wait_until(partial(fetch_value, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'"))
         await fetch_value(standby, "CHECKPOINT")
@@ -101,6 +101,8 @@ async def test_promoted_node_with_a_zeroed_page_answers_correctly_and_stays_mark
     successor = await wait_for_status(cluster, standbys, "primary")
 
     assert (await cluster.ledger_client.execute(GetWallets(["alice"]), TIMEOUT_SECONDS)).wallets[0].balance == 100
+    page = await cluster.ledger_client.execute(ListTransfers("alice"), TIMEOUT_SECONDS)
+    assert [transfer.amount for transfer in page.transfers] == [100]
 
     await cluster.restart(primary)
     await wait_for_status(cluster, [primary], "synchronous_standby")

@@ -2,7 +2,8 @@
 
 import pytest
 
-from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy, propose_formation
+from nobleflow.ledger.node.recovery import NodeStatus, ReadableCopy
+from nobleflow.ledger.node.version1.formation import propose_formation
 from nobleflow.ledger.service.activity import ServiceActivity
 from nobleflow.protocol.ledger import Deposit
 from tests.integration.ledger.conftest import postgres_database, superuser_dsn  # noqa: F401

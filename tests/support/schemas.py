@@ -30,6 +30,7 @@ ROOT_TYPES = {
     "ledger scan": "protocol.ledger:ScanOperation",
     "ledger response": "protocol.ledger:LedgerResponse",
     "ledger node status": "ledger.node.recovery:NodeStatus",
+    "ledger node heartbeat": "ledger.node.peers:Heartbeat",
     "journal record": "streams.records:Record",
     "journal state": "journal.consensus.segment_log:_StateRecord",
     "journal configuration": "journal.consensus.voter_configuration:VoterConfiguration",

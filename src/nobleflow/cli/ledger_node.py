@@ -59,7 +59,7 @@ def run_ledger_node(
     tls_key_file: TlsKeyFileOption = None,
     allow_plaintext: AllowPlaintextOption = False,
 ) -> None:
-    """Run one of three replicated ledger nodes: the ledger service, PostgreSQL, Patroni and etcd."""
+    """Run one of three replicated ledger nodes: the ledger service and PostgreSQL."""
     member = Member(*parse_address(address))
     has_tls = create_server_context(tls_cert_file, tls_key_file) is not None
     require_tls_outside_loopback(member.host, has_tls=has_tls, allow_plaintext=allow_plaintext)
@@ -82,7 +82,6 @@ def run_ledger_node(
     require_extra("postgres", "a replicated ledger")
     try:
         find_executable("postgres")
-        find_executable("etcd")
     except MissingExecutableError as error:
         raise ConfigError(str(error)) from error
 

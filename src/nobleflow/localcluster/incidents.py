@@ -49,7 +49,7 @@ def list_child_exits(node_id: str, log_file: Path) -> list[UnplannedExit]:
             exits.append(UnplannedExit(node_id, line.time.timestamp(), f"process {line.process_index}", line.code))
         elif line.message == "ledger service exited":
             exits.append(UnplannedExit(node_id, line.time.timestamp(), "ledger service", line.exit_code))
-        elif line.message == "restarting the servers" and server_name in ("etcd", "Patroni"):
+        elif line.message == "restarting the servers" and server_name in ("postgres", "etcd", "Patroni"):
             exits.append(UnplannedExit(node_id, line.time.timestamp(), server_name, int(exit_code)))
     return exits
 

@@ -17,6 +17,7 @@ import openai
 import pytest
 
 import nobleflow
+from benchmarks.ledger_load import fetch_node_statuses
 from nobleflow.api.operations import ClusterStatus
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.openai_clients import MESSAGES, read_journal_text
@@ -178,6 +179,9 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
         roles = await asyncio.gather(*map(cluster.get_ledger_role, ledger_nodes))
         return ledger_nodes[roles.index("primary")] if "primary" in roles else None
 
+    async def have_ledger_nodes_left_patroni():
+        return [status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values()] == [True] * 3
+
     sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=probe.wallet.api_key, max_retries=8)
     async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"), sdk:
         load = SdkLoad(sdk, cluster.model)
@@ -204,8 +208,10 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             assert ledger_nodes[2].address in (await finalize_upgrade(cluster, expected_code=1)).stderr
             await replace_releases(ledger_nodes[2:], CURRENT_SOURCE)
 
+            assert not any(status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values())
             await finalize_upgrade(cluster)
             assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
+            await wait_until(have_ledger_nodes_left_patroni, TIMEOUT_SECONDS, interval_seconds=0.2)
             await wait_for_health(cluster)
             await load.wait_for_calls()
             await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)

@@ -1,14 +1,20 @@
 """Steps that the tests of real ledgers share."""
 
+import contextlib
 import gzip
 import json
 import ssl
+import typing
 
+import aiohttp
 import asyncpg
 
 from benchmarks.ledger_load import TIMEOUT_SECONDS, fetch_node_statuses, wait_until_fully_replicated
 from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.ledger.node.config import Member
+from nobleflow.ledger.node.recovery import Role
+from nobleflow.ledger.node.status import HEARTBEAT_PATH
 from nobleflow.ledger.storage.sqlite import DATABASE_FILE_NAME
 from nobleflow.localcluster import LocalCluster
 from nobleflow.localcluster.node import LedgerNode
@@ -104,10 +110,10 @@ def read_exported_receipts(directory):
 
 
 async def start_ledger(
-    start_cluster: ClusterFactory, *parameters: str, disk_faults: bool = False
+    start_cluster: ClusterFactory, *parameters: str, **fields: object
 ) -> tuple[LocalCluster, list[LedgerNode]]:
     options = {"postgres_parameter": list(parameters)}
-    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options, disk_faults=disk_faults)
+    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options, **fields)
     await cluster.create_wallet(100, "alice")
     return cluster, await wait_until_fully_replicated(cluster)
 
@@ -123,13 +129,18 @@ async def assert_balance(cluster: LocalCluster, expected_balance: int) -> None:
     assert wallet.balance == expected_balance + 1
 
 
+def has_status_text(status, text: str) -> bool:
+    """A waiting reason may mention a role."""
+    return status.role == text if text in typing.get_args(Role) else text in (status.waiting_reason or "")
+
+
 async def wait_for_status(cluster: LocalCluster, nodes: list[LedgerNode], expected_text: str) -> LedgerNode:
     """Return the first of `nodes` whose role is `expected_text`, or whose waiting reason contains it."""
 
     async def find_node() -> LedgerNode | None:
         statuses = await fetch_node_statuses(cluster)
         for node in nodes:
-            if (status := statuses.get(node.node_id)) and expected_text in (status.waiting_reason or status.role):
+            if (status := statuses.get(node.node_id)) and has_status_text(status, expected_text):
                 return node
         return None
 
@@ -147,3 +158,27 @@ async def fetch_value(node: LedgerNode, query: str, user: str = "postgres") -> o
         return await connection.fetchval(query)
     finally:
         await connection.close()
+
+
+async def list_accepting_servers(member: Member, context: ssl.SSLContext) -> list[str]:
+    """Patroni and etcd run only at cluster version 1."""
+    urls = {
+        "patroni": f"https://{member.patroni_address}/patroni",
+        "etcd client": f"{member.build_url(member.etcd_client_port)}/version",
+        "etcd peer": f"{member.build_url(member.etcd_peer_port)}/version",
+        "status": f"{member.build_url(member.status_port)}/status",
+    }
+    servers = []
+    async with aiohttp.ClientSession(raise_for_status=True) as session:
+        for server, url in urls.items():
+            with contextlib.suppress(aiohttp.ClientError):
+                await (await session.get(url, ssl=context)).read()
+                servers.append(server)
+        with contextlib.suppress(aiohttp.ClientError):
+            url, timeout = member.build_url(member.status_port) + HEARTBEAT_PATH, aiohttp.ClientWSTimeout(ws_close=0.01)
+            async with session.ws_connect(url, ssl=context, timeout=timeout):
+                servers.append("heartbeats")
+    with contextlib.suppress(OSError, asyncpg.PostgresError):
+        await (await asyncpg.connect(host=member.host, port=member.postgres_port, user="postgres", ssl=context)).close()
+        servers.append("postgres")
+    return servers

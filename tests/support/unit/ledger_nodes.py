@@ -10,11 +10,11 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from nobleflow.ledger.node import etcd_leadership, link_latency, watchdog
 from nobleflow.ledger.node.config import NodeConfig, parse_members
-from nobleflow.ledger.node.etcd import Entry
-from nobleflow.ledger.node.patroni_state import ClusterState
 from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.version1 import etcd_leadership, link_latency, watchdog
+from nobleflow.ledger.node.version1.etcd import Entry
+from nobleflow.ledger.node.version1.patroni_state import ClusterState
 from nobleflow.ledger.service.activity import ServiceActivity
 
 SECOND = "# promotion aa restore\n1\t0/100\tno recovery target specified\n"

@@ -9,7 +9,7 @@ import pytest
 from nobleflow.ledger.node import clone
 from nobleflow.ledger.node.clone import ReplacementError, SourceLostError, clone_primary, replace_database
 from nobleflow.ledger.node.history import Timeline, can_follow, parse_history, read_history, record_promotion
-from nobleflow.ledger.node.patroni_loop import select_following_members
+from nobleflow.ledger.node.version1.patroni_loop import select_following_members
 from tests.support.unit.ledger_nodes import SECOND, THIRD, create_database, create_tools
 
 RESTORED = SECOND + "# promotion cc restore\n\n2\t0/180\tno recovery target specified\n"

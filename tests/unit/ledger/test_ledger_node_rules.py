@@ -16,12 +16,10 @@ from nobleflow.ledger.node.recovery import (
     NodeStatus,
     ReadableCopy,
     UnreadableCopy,
-    find_formation,
-    find_restart_reason,
     is_fully_replicated,
-    propose_formation,
     select_initializer,
 )
+from nobleflow.ledger.node.version1.formation import find_formation, find_restart_reason, propose_formation
 from nobleflow.network.errors import ConfigError
 
 HISTORY = (Timeline(1), Timeline(2, 100, "second"), Timeline(3, 300, "third"))

@@ -4,7 +4,7 @@ from unittest.mock import MagicMock
 
 from patroni.psycopg import OperationalError
 
-from nobleflow.ledger.node.patroni_loop import fetch_replica_timeline
+from nobleflow.ledger.node.version1.patroni_loop import fetch_replica_timeline
 
 
 def test_lost_connection_gives_no_timeline_and_logs_no_traceback(caplog):

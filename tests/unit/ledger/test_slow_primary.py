@@ -9,8 +9,8 @@ import pytest
 from patroni.dcs import Member as PatroniMember
 from patroni.dcs import SyncState
 
-from nobleflow.ledger.node import etcd_leadership, patroni_loop
 from nobleflow.ledger.node.stall_detector import FAILOVER_TIMEOUT_SECONDS
+from nobleflow.ledger.node.version1 import etcd_leadership, patroni_loop
 from tests.support.unit.ledger_nodes import (
     CONNECTION_ROUND_TRIP_COUNT,
     PRIMARY,

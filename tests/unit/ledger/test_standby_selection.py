@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from nobleflow.ledger.node import patroni_guards
+from nobleflow.ledger.node.version1 import patroni_guards
 
 
 @pytest.mark.parametrize(

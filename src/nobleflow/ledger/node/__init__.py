@@ -1,1 +1,1 @@
-"""One of three replicated ledger nodes: PostgreSQL, Patroni, etcd and the ledger service under one supervisor."""
+"""One of three replicated ledger nodes: PostgreSQL and the ledger service under one supervisor."""

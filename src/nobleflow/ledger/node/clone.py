@@ -1,6 +1,7 @@
 """Replaces the local database with a clone of the primary. No other code removes or overwrites a database.
 
-Usage: python -m nobleflow.ledger.node.clone BINARY_DIRECTORY DSN DIRECTORY STAGING_DIRECTORY [--unreadable]
+Usage: python -m nobleflow.ledger.node.clone BINARY_DIRECTORY DSN DIRECTORY STAGING_DIRECTORY [OPTION]
+OPTION is --unreadable, or --stage, which leaves the clone in STAGING_DIRECTORY for `replace_database`.
 """
 
 import contextlib
@@ -32,6 +33,7 @@ from nobleflow.network.files import sync_path
 CLONE_LABEL = "nobleflow clone"
 """Distinguishes a clone from an operator's backup."""
 UNREADABLE_OPTION = "--unreadable"
+STAGE_OPTION = "--stage"
 CHECKSUM_ERROR_CHANNEL = "clone_checksum_error"
 PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 6.0
@@ -95,11 +97,15 @@ def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: b
     sync_path(directory.parent)
 
 
+def stage_clone(binary_directory: Path, dsn: str, staging_directory: Path) -> None:
+    shutil.rmtree(staging_directory, ignore_errors=True)
+    create_verified_backup(BackupSource(binary_directory, dsn, PROBE_TIMEOUT_SECONDS), staging_directory, CLONE_LABEL)
+
+
 def clone_primary(
     binary_directory: Path, dsn: str, directory: Path, staging_directory: Path, *, is_unreadable: bool = False
 ) -> None:
-    shutil.rmtree(staging_directory, ignore_errors=True)
-    create_verified_backup(BackupSource(binary_directory, dsn, PROBE_TIMEOUT_SECONDS), staging_directory, CLONE_LABEL)
+    stage_clone(binary_directory, dsn, staging_directory)
     replace_database(directory, staging_directory, is_unreadable=is_unreadable)
     shutil.rmtree(staging_directory, ignore_errors=True)
 
@@ -209,12 +215,10 @@ def _fetch_primary_timeline(source: BackupSource) -> str | None:
 
 if __name__ == "__main__":
     try:
-        clone_primary(
-            Path(sys.argv[1]),
-            sys.argv[2],
-            Path(sys.argv[3]),
-            Path(sys.argv[4]),
-            is_unreadable=UNREADABLE_OPTION in sys.argv[5:],
-        )
+        if STAGE_OPTION in sys.argv[5:]:
+            stage_clone(Path(sys.argv[1]), sys.argv[2], Path(sys.argv[4]))
+        else:
+            is_unreadable = UNREADABLE_OPTION in sys.argv[5:]
+            clone_primary(Path(sys.argv[1]), sys.argv[2], *map(Path, sys.argv[3:5]), is_unreadable=is_unreadable)
     except (ReplacementError, *BACKUP_ERRORS) as error:
         sys.exit(str(error))

@@ -25,7 +25,7 @@ class Member:
 
     @property
     def name(self) -> str:
-        """Identifies the node in etcd, Patroni and PostgreSQL."""
+        """Identifies the node to its peers."""
         return re.sub(r"[^a-z0-9]", "_", f"node_{self.host}_{self.port}")
 
     @property
@@ -92,7 +92,7 @@ class NodeConfig:
 
     @property
     def server_directory(self) -> Path:
-        """Holds every file of PostgreSQL, Patroni and etcd, and belongs to the user that runs them."""
+        """Holds every file of PostgreSQL, and belongs to the user that runs it."""
         return self.data_directory / "servers"
 
     @property

@@ -1,11 +1,12 @@
 """Marks a node whose database has had a damaged page, and switches over from it, because its disk may damage more.
 
-Safety does not depend on this module: the guards of patroni_guards.py apply to a switchover as to a failover.
+Safety does not depend on this module: a switchover ends in an election, as a failover does.
 """
 
 import asyncio
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 
 import aiohttp
 import asyncpg
@@ -15,16 +16,14 @@ from nobleflow.ledger.node.clone import CHECKSUM_ERROR_CHANNEL
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.history import is_directory_empty
 from nobleflow.ledger.node.recovery import NodeStatus
-from nobleflow.ledger.node.server_config import SUPERUSER, build_dsn
+from nobleflow.ledger.node.server_config import POSTGRES_ERRORS, SUPERUSER, build_dsn
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 from nobleflow.network.files import sync_path
 
 _CHECK_INTERVAL_SECONDS = 0.5
 _QUERY_TIMEOUT_SECONDS = 2.0
-_SWITCHOVER_TIMEOUT_SECONDS = 30.0
 # It omits a base backup's failure unless the file has several (basebackup.c), so clone.py sends a notification.
 _FAILURE_COUNT_QUERY = "SELECT coalesce(sum(checksum_failures), 0)::bigint FROM pg_stat_database"
-_POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
 logger = logging.getLogger(__name__)
 
@@ -37,13 +36,17 @@ def load_damage_mark(config: NodeConfig) -> bool:
 
 
 async def demote_damaged_primary(
-    config: NodeConfig, tls: TlsFiles, status: NodeStatus, session: aiohttp.ClientSession
+    config: NodeConfig,
+    tls: TlsFiles,
+    status: NodeStatus,
+    session: aiohttp.ClientSession,
+    request_switchover: Callable[[], Awaitable[None]],
 ) -> None:
     """Run until cancelled. A switchover shuts down cleanly, so this node follows its successor without a clone."""
     dsn = build_dsn([config.member], tls, SUPERUSER)
     while True:
         await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
-        with contextlib.suppress(*REQUEST_ERRORS, *_POSTGRES_ERRORS):
+        with contextlib.suppress(*REQUEST_ERRORS, *POSTGRES_ERRORS):
             if status.role == "primary" and (status.has_damaged_page or await _wait_for_damage(dsn, status)):
                 if not status.has_damaged_page:
                     status.has_damaged_page = True
@@ -51,7 +54,7 @@ async def demote_damaged_primary(
                     config.damage_file.touch()
                     sync_path(config.server_directory)
                 if can_switch_over(list((await fetch_statuses(session, config.peers)).values())):
-                    await _request_switchover(config, session)
+                    await request_switchover()
 
 
 def can_switch_over(peers: list[NodeStatus]) -> bool:
@@ -76,10 +79,3 @@ async def _wait_for_damage(dsn: str, status: NodeStatus) -> bool:
         return False
     finally:
         connection.terminate()
-
-
-async def _request_switchover(config: NodeConfig, session: aiohttp.ClientSession) -> None:
-    """It names no candidate: the other nodes would defer to one that has left the sync key meanwhile."""
-    url, body = f"https://{config.member.patroni_address}/switchover", {"leader": config.member.name}
-    async with asyncio.timeout(_SWITCHOVER_TIMEOUT_SECONDS), session.post(url, json=body) as response:
-        logger.warning("switchover requested", extra={"response": await response.text()})

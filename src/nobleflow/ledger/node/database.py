@@ -1,4 +1,4 @@
-"""Creates and measures the local database while Patroni is not running."""
+"""Creates and measures the local database while its server is not running."""
 
 import asyncio
 import logging
@@ -8,18 +8,20 @@ import signal
 
 from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory
 from nobleflow.ledger.node.certificates import TlsFiles
-from nobleflow.ledger.node.clone import CLONE_LABEL, UNREADABLE_OPTION
-from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.clone import CLONE_LABEL, STAGE_OPTION, UNREADABLE_OPTION
+from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.history import (
     is_directory_empty,
     list_history_files,
     parse_wal_position,
     read_history,
     read_system_id,
+    remove_later_timelines,
+    remove_placeholders,
     truncate_history,
 )
 from nobleflow.ledger.node.launcher import Launcher, ServerError
-from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME, REPLAY_LIMITS
+from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME, REPLAY_LIMITS, is_reserved_parameter
 from nobleflow.ledger.node.recovery import DatabaseCopy, EmptyCopy, ReadableCopy, UnreadableCopy
 from nobleflow.ledger.node.server_config import (
     LEDGER_USER,
@@ -30,7 +32,7 @@ from nobleflow.ledger.node.server_config import (
     build_postgres_parameters,
 )
 from nobleflow.network.errors import ConfigError
-from nobleflow.network.files import sync_path
+from nobleflow.network.files import replace_file, sync_path
 
 _END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
 _PAUSE_MESSAGE = b"recovery has paused"
@@ -86,10 +88,16 @@ class LocalDatabase:
 
     async def replace_unreadable_copy(self) -> None:
         """Clone the primary. Raises ServerError if there is none, or if it fails meanwhile."""
-        await self._launcher.run_tool([*build_clone_command(self._config, self._tls), UNREADABLE_OPTION])
+        await self._launcher.run_tool(
+            [*build_clone_command(self._config, self._tls, self._config.peers), UNREADABLE_OPTION]
+        )
+
+    async def stage_clone(self, primary: Member) -> None:
+        """Write a verified clone to the staging directory. Raises ServerError if `primary` fails meanwhile."""
+        await self._launcher.run_tool([*build_clone_command(self._config, self._tls, [primary]), STAGE_OPTION])
 
     def reset_volatile_files(self) -> None:
-        """Replace the files that Patroni and PostgreSQL write without a sync, so that a power loss can garble them."""
+        """Replace the files that are written without a sync, so that a power loss can garble them."""
         if self.find_refusal_reason():
             return
         for name in ("postmaster.pid", "patroni.dynamic.json"):
@@ -97,9 +105,19 @@ class LocalDatabase:
         # Patroni's postgresql.conf includes this file, so commits are synchronous also before it sets the parameter.
         (self._directory / "postgresql.base.conf").write_text(f"synchronous_standby_names = '{NO_STANDBY_NAME}'\n")
         (self._directory / "postgresql.conf").write_text("")
+        self._remove_reserved_settings()
+        remove_placeholders(self._directory)
         # Every server starts as a standby, so that only a promotion lets it write, and on a timeline of its own.
         (self._directory / "standby.signal").touch()
         prepare_server_directory(self._directory)
+
+    def _remove_reserved_settings(self) -> None:
+        """A backup's postgresql.auto.conf could make the server follow another, stop early or promote itself."""
+        path = self._directory / "postgresql.auto.conf"
+        lines = path.read_text(errors="replace").splitlines(keepends=True) if path.exists() else []
+        kept_lines = [line for line in lines if not is_reserved_parameter(re.split(r"[\s=]", line.strip().lower())[0])]
+        if kept_lines != lines:
+            replace_file(path, "".join(kept_lines).encode())
 
     async def measure(self) -> DatabaseCopy:
         """Find the end of the local WAL by replaying it as a standby that follows nobody."""
@@ -132,9 +150,8 @@ class LocalDatabase:
             self._accept_single_copy()
         system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
         history = truncate_history(read_history(self._directory), int(timeline))
-        for path in list_history_files(self._directory):
-            if int(path.stem, 16) > int(timeline):
-                path.unlink()  # A promotion would name this timeline, which the database never reached, as its parent.
+        # A promotion would name a timeline that the database never reached as its parent.
+        remove_later_timelines(self._directory, int(timeline))
         return ReadableCopy(system_id, int(timeline), parse_wal_position(position), history)
 
     def _accept_single_copy(self) -> None:
@@ -144,14 +161,8 @@ class LocalDatabase:
     async def _replay_and_identify(self) -> str:
         parameters = {
             **build_postgres_parameters(self._config, self._tls),
-            **await self._read_replay_limits(),
+            **await self.read_replay_limits(),
             "config_file": "/dev/null",
-            "listen_addresses": self._config.member.host,
-            "port": str(self._config.member.postgres_port),
-            # A backup's postgresql.auto.conf could otherwise make this server follow another, stop early or promote.
-            **dict.fromkeys(["primary_conninfo", "restore_command", "recovery_target"], ""),
-            **{f"recovery_target_{kind}": "" for kind in ("lsn", "name", "time", "xid")},
-            "recovery_target_timeline": "latest",
             "synchronous_standby_names": NO_STANDBY_NAME,
             "logging_collector": "off",
             "log_destination": "stderr",
@@ -169,14 +180,21 @@ class LocalDatabase:
                 if _PAUSE_MESSAGE in line:  # The next attempt finds the primary's higher limit in pg_control.
                     raise ServerError(f"postgres paused its recovery: {log!r}")
             try:
-                return await self._identify_system()
+                identification = await self._identify_system()
+                await self._inspect_server()
+                return identification
             finally:
                 server.send_signal(signal.SIGINT)  # A fast shutdown.
                 await server.communicate()
 
-    async def _read_replay_limits(self) -> dict[str, str]:
+    async def _inspect_server(self) -> None:
+        """A subclass may query the server here, after it has replayed all its WAL."""
+
+    async def read_replay_limits(self) -> dict[str, str]:
         """Return the limits of the primary that wrote the WAL, or this node's own where they are higher."""
-        control_text = await self._launcher.run_tool([self._binaries / "pg_controldata", self._directory])
+        control_text, errors = await self._launcher.run_short_tool([self._binaries / "pg_controldata", self._directory])
+        if not control_text:
+            raise ServerError(errors)
         settings = dict(re.findall(r"^(\w+) setting: +(\d+)$", control_text, re.MULTILINE))
         return {
             name: str(max(int(settings.get(control_name, 0)), int(self._config.postgres_parameters.get(name, default))))

@@ -3,8 +3,12 @@
 A timeline has one writer: the server whose promotion began it. Its number does not identify it, because a restore or
 a lost disk makes PostgreSQL use a number again. So each promotion leaves a random id in a comment of the history file,
 which PostgreSQL copies to all later timelines, standbys and backups.
+
+An elected primary numbers its timeline by its term, so that an abandoned promotion never shares a number with a later
+one, not even in a WAL archive. PostgreSQL takes the first number without a history file, so empty files fill the gap.
 """
 
+import os
 import sys
 from pathlib import Path
 from secrets import token_hex
@@ -15,6 +19,8 @@ from nobleflow.network.files import replace_file
 
 _PROMOTION_PREFIX = "# promotion "
 _RESTORE_SUFFIX = " restore"
+_ELECTION_PREFIX = "term_"
+_HISTORY_PATTERN = "pg_wal/????????.history"
 
 
 class Timeline(Struct, frozen=True):
@@ -23,6 +29,11 @@ class Timeline(Struct, frozen=True):
     promotion_id: str = ""
     is_restore: bool = False
     """It began from a single copy, so its parent may have acknowledged commits after `start_position`."""
+
+    @property
+    def rank(self) -> tuple[bool, int]:
+        """Patroni commits nothing after the first election, whatever number it gives a timeline."""
+        return self.promotion_id.startswith(_ELECTION_PREFIX), self.number
 
 
 History = tuple[Timeline, ...]
@@ -40,10 +51,18 @@ def can_follow(history: History, wal_position: int, primary_history: History) ->
 
 def is_superseded(history: History, primary_history: History) -> bool:
     """Return whether the primary holds every commit that was acknowledged in `history`, however long its WAL is."""
-    if primary_history[: len(history)] != history:
+    abandoned = [timeline for timeline in history if timeline not in primary_history]
+    is_elected, _ = primary_rank = primary_history[-1].rank
+    # A timeline with a commit is an ancestor of every later term.
+    if abandoned and not (is_elected and history[-1].rank < primary_rank):
         return False
     # A recovery from a WAL archive on another server puts an unmarked timeline before the one of the restore.
-    return not any(timeline.is_restore for timeline in primary_history[len(history) :])
+    later = [timeline for timeline in primary_history if timeline not in history]
+    return not any(timeline.is_restore for timeline in (*abandoned, *later))
+
+
+def format_wal_position(position: int) -> str:
+    return f"{position >> 32:X}/{position & 0xFFFFFFFF:X}"
 
 
 def parse_wal_position(text: str) -> int:
@@ -67,8 +86,19 @@ def parse_history(timeline_number: int, text: str) -> History:
 
 
 def list_history_files(directory: Path) -> list[Path]:
-    """Return the history files of the database in `directory`, oldest first."""
-    return sorted(directory.glob("pg_wal/????????.history"))
+    """Return the history files of the database in `directory`, oldest first, without the empty placeholders."""
+    return sorted(path for path in directory.glob(_HISTORY_PATTERN) if path.stat().st_size)
+
+
+def remove_later_timelines(directory: Path, timeline_number: int) -> None:
+    for path in sorted(directory.glob(_HISTORY_PATTERN), reverse=True):
+        if int(path.stem, 16) > timeline_number:
+            path.unlink()
+
+
+def remove_placeholders(directory: Path) -> None:
+    """Remove those after the newest timeline. PostgreSQL would try to recover to the last of them."""
+    remove_later_timelines(directory, read_history(directory)[-1].number)
 
 
 def read_history(directory: Path) -> History:
@@ -91,9 +121,26 @@ def is_directory_empty(directory: Path) -> bool:
     return not directory.exists() or not any(directory.iterdir())
 
 
-def record_promotion(directory: Path, *, is_restore: bool) -> None:
-    """Give the next timeline an id. PostgreSQL starts its history file with a copy of the parent's."""
+def record_promotion(directory: Path, *, is_restore: bool, id_prefix: str = "") -> str:
+    """Give the next timeline an id, and return it. PostgreSQL starts its history file with a copy of the parent's."""
     path = max(list_history_files(directory), default=directory / "pg_wal/00000001.history")
-    text = path.read_text() if path.exists() else ""
-    comment = f"{_PROMOTION_PREFIX}{token_hex(8)}{_RESTORE_SUFFIX if is_restore else ''}\n"
-    replace_file(path, (text + comment).encode())
+    _create_file(path)
+    promotion_id = id_prefix + token_hex(8)
+    comment = f"{_PROMOTION_PREFIX}{promotion_id}{_RESTORE_SUFFIX if is_restore else ''}\n"
+    replace_file(path, (path.read_text() + comment).encode())
+    return promotion_id
+
+
+def prepare_term(directory: Path, term: int, *, is_restore: bool) -> str:
+    """Make the next promotion begin the timeline numbered `term`, and return its id."""
+    for number in range(read_history(directory)[-1].number + 1, term):
+        _create_file(directory / f"pg_wal/{number:08X}.history")
+        # A recovery from the WAL archive also stops at the first missing number.
+        _create_file(directory / f"pg_wal/archive_status/{number:08X}.history.ready")
+    return record_promotion(directory, is_restore=is_restore, id_prefix=_ELECTION_PREFIX)
+
+
+def _create_file(path: Path) -> None:
+    """The server may run as another user than the node."""
+    path.touch(0o600)
+    os.chown(path, path.parent.stat().st_uid, -1)

@@ -80,3 +80,12 @@ class Launcher:
             message = output[-2000:].decode(errors="replace").strip()
             raise ServerError(f"{Path(arguments[0]).name} exited with code={process.returncode}: {message}")
         return output.decode()
+
+    async def run_short_tool(self, arguments: Command) -> tuple[str, str]:
+        """Return the output and the errors of a tool that only reads files. A subreaper would take longer than it."""
+        command = build_server_command(arguments, self._directory, parent_death_signal="KILL")
+        process = await asyncio.create_subprocess_exec(
+            *command, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, cwd=self._directory, env=self._environment
+        )
+        output, errors = await process.communicate()
+        return output.decode(errors="replace"), errors.decode(errors="replace")

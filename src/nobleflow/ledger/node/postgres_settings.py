@@ -22,12 +22,11 @@ PERFORMANCE_PARAMETERS: dict[str, str] = {
 }
 
 REPLICATION_PARAMETERS: dict[str, str] = {
-    # Commits wait for a silent standby until its connection times out.
-    "wal_sender_timeout": "1s",
-    "wal_receiver_timeout": "1s",
-    "wal_retrieve_retry_interval": "100ms",
-    # After a standby was removed, waiting commits return only when new WAL has reached the other one.
-    "wal_writer_delay": "20ms",
+    # No commit waits for a silent standby, so these can allow for slow links and disks.
+    "wal_sender_timeout": "5s",
+    "wal_receiver_timeout": "5s",
+    # A failover is faster than a crash recovery.
+    "restart_after_crash": "off",
     # A standby that is further behind is cloned again.
     "wal_keep_size": "4GB",
     # A query on a standby, such as pg_dump, keeps its rows, and delays replay and so a promotion only briefly.
@@ -53,10 +52,14 @@ _RESERVED_NAMES = {
 }
 
 
+def is_reserved_parameter(name: str) -> bool:
+    return name in _RESERVED_NAMES or name.startswith(_RESERVED_PREFIXES)
+
+
 def validate_overrides(parameters: Mapping[str, str]) -> None:
     """Raise ConfigError for a parameter that would be ignored, or that could lose commits or prevent their replay."""
     for name, value in parameters.items():
-        if name in _RESERVED_NAMES or name.startswith(_RESERVED_PREFIXES):
+        if is_reserved_parameter(name):
             raise ConfigError(f"postgres_parameter={name} cannot be set, because replication depends on its value")
         if name == "wal_level" and value not in ("replica", "logical"):
             raise ConfigError(f"postgres_parameter {name}={value} must be replica or logical")

@@ -1,4 +1,4 @@
-"""Applies changes of the ledger secrets. etcd reads its authorities only at its start, so each needs a restart.
+"""Applies changes of the ledger secrets. Each restarts the node's servers with new certificates.
 
 A rotation has three steps, and nodes trust each other only while they are at most one step apart. So the nodes
 restart one at a time, and go through every step in order even if the secrets file is already further.

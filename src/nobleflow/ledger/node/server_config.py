@@ -1,16 +1,16 @@
-"""The configuration of Patroni and PostgreSQL on one node. It is written again at every start."""
+"""The configuration of PostgreSQL on one node. It is written again at every start."""
 
-import json
-import shlex
+import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, urlencode
+
+import asyncpg
 
 from nobleflow.ledger.node.binaries import find_postgres_directory, get_server_user_name
 from nobleflow.ledger.node.certificates import COMMON_NAME, TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.patroni_state import SCOPE
 from nobleflow.ledger.node.postgres_settings import PERFORMANCE_PARAMETERS, REPLICATION_PARAMETERS
 from nobleflow.network.addresses import format_address
 
@@ -18,27 +18,7 @@ SUPERUSER = "postgres"
 REPLICATION_USER = "replicator"
 LEDGER_USER = "nobleflow"
 """Owns the database of the same name, and is not a superuser."""
-
-
-def build_dynamic_configuration() -> dict[str, object]:
-    """Return the settings that Patroni accepts only from etcd."""
-    return {
-        # The smallest values that Patroni accepts.
-        "ttl": 20,
-        "loop_wait": 1,
-        "retry_timeout": 3,
-        "primary_start_timeout": 0,
-        # A commit waits for every streaming standby, and for at least one.
-        "synchronous_mode": True,
-        "synchronous_mode_strict": True,
-        "synchronous_node_count": 2,
-        # A synchronous standby has every acknowledged commit, however much WAL the primary wrote after them.
-        "maximum_lag_on_failover": 2**62,
-        "postgresql": {
-            # A slot retains WAL without bound for a dead standby, and none for one that returns with an old disk.
-            "use_slots": False,
-        },
-    }
+POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
 
 def build_postgres_parameters(config: NodeConfig, tls: TlsFiles) -> dict[str, str]:
@@ -46,6 +26,8 @@ def build_postgres_parameters(config: NodeConfig, tls: TlsFiles) -> dict[str, st
         **PERFORMANCE_PARAMETERS,
         **REPLICATION_PARAMETERS,
         **config.postgres_parameters,
+        "listen_addresses": config.member.host,
+        "port": str(config.member.postgres_port),
         "hba_file": str(config.server_directory / "pg_hba.conf"),
         "ident_file": str(config.server_directory / "pg_ident.conf"),
         "ssl": "on",
@@ -62,8 +44,7 @@ def build_dsn(members: Sequence[Member], tls: TlsFiles, user: str, **options: st
     return f"postgresql://{user}@{addresses}/{user}?{query}"
 
 
-def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
-    """Write all configuration files and return Patroni's, which has no `bootstrap` section: it never runs initdb."""
+def write_access_rules(config: NodeConfig, tls: TlsFiles) -> None:
     parameters = build_postgres_parameters(config, tls)
     rules = (f"hostssl {database} all all cert map=nodes\n" for database in ("all", "replication"))
     # Only pg_upgrade starts a server with a Unix socket.
@@ -71,56 +52,22 @@ def write_server_configuration(config: NodeConfig, tls: TlsFiles) -> Path:
     mappings = (f"nodes {COMMON_NAME} {user}\n" for user in (SUPERUSER, REPLICATION_USER, LEDGER_USER))
     Path(parameters["ident_file"]).write_text("".join(mappings) + f'owner "{get_server_user_name()}" {SUPERUSER}\n')
 
-    member = config.member
-    postgres_address = format_address(member.host, member.postgres_port)
-    certificate = {"certfile": tls.certificate, "keyfile": tls.key}
-    clone_command = shlex.join(build_clone_command(config, tls))
-    patroni = {
-        "scope": SCOPE,
-        "name": member.name,
-        "log": {"deduplicate_heartbeat_logs": True},
-        "watchdog": {"mode": "off"},
-        "restapi": {
-            "listen": member.patroni_address,
-            "connect_address": member.patroni_address,
-            "cafile": tls.authorities,
-            "verify_client": "required",
-            **certificate,
-        },
-        "ctl": {"cacert": tls.authorities, **certificate},
-        # Only the local member: a request to a paused remote member would block Patroni's loop.
-        "etcd3": {
-            "hosts": [format_address(member.host, member.etcd_client_port)],
-            "use_proxies": True,
-            "protocol": "https",
-            "cacert": tls.authorities,
-            "cert": tls.certificate,
-            "key": tls.key,
-        },
-        "postgresql": {
-            "listen": postgres_address,
-            "connect_address": postgres_address,
-            "data_dir": str(config.postgres_directory),
-            "bin_dir": str(find_postgres_directory()),
-            "pgpass": str(config.server_directory / "pgpass"),
-            "create_replica_methods": ["clone_primary"],
-            "clone_primary": {"command": clone_command, "no_params": True, "keep_data": True},
-            "authentication": {
-                "superuser": {"username": SUPERUSER, **tls.get_libpq_options()},
-                "replication": {"username": REPLICATION_USER, **tls.get_libpq_options()},
-            },
-            "parameters": parameters,
-        },
+
+def write_postgres_configuration(config: NodeConfig, parameters: Mapping[str, str]) -> None:
+    """The file is not synced, because every start writes it again."""
+    values = {
+        name: value.replace("\\", "\\\\").replace("'", "''").replace("\n", "\\n") for name, value in parameters.items()
     }
-    path = config.server_directory / "patroni.yml"
-    path.write_text(json.dumps(patroni, indent=2))
-    return path
+    path = config.server_directory / "postgresql.conf.new"
+    path.write_text("".join(f"{name} = '{value}'\n" for name, value in values.items()))
+    os.chown(path, config.server_directory.stat().st_uid, -1)
+    path.replace(config.postgres_directory / "postgresql.conf")
 
 
-def build_clone_command(config: NodeConfig, tls: TlsFiles) -> list[str]:
-    """Patroni's own method writes in place. It also connects to a leader before its promotion and then sleeps 5 s."""
+def build_clone_command(config: NodeConfig, tls: TlsFiles, sources: Sequence[Member]) -> list[str]:
+    """It clones whichever of `sources` is a primary."""
     options = {"target_session_attrs": "primary", "connect_timeout": "2", "options": "-c wal_sender_timeout=60s"}
     options |= {"keepalives_idle": "5", "keepalives_interval": "2", "keepalives_count": "5"}
-    dsn = build_dsn(config.peers, tls, REPLICATION_USER, **options)
+    dsn = build_dsn(sources, tls, REPLICATION_USER, **options)
     arguments = [find_postgres_directory(), dsn, config.postgres_directory, config.staging_directory]
     return [sys.executable, "-m", "nobleflow.ledger.node.clone", *map(str, arguments)]

@@ -1,4 +1,4 @@
-"""The endpoint through which the nodes' supervisors see each other. It works without etcd."""
+"""The endpoint through which the nodes' supervisors see each other, and operators see them."""
 
 import asyncio
 import contextlib
@@ -17,10 +17,35 @@ from nobleflow.ledger.node.recovery import NodeStatus
 
 REQUEST_ERRORS = (aiohttp.ClientError, OSError)
 """Includes timeouts."""
+HEARTBEAT_PATH = "/heartbeats"
+
+
+class HeartbeatFeed:
+    """Sends the newest heartbeat to each connected peer. A slow peer skips the ones in between."""
+
+    def __init__(self) -> None:
+        self._payload = b""
+        self._events: set[asyncio.Event] = set()
+
+    def publish(self, payload: bytes) -> None:
+        self._payload = payload
+        for event in self._events:
+            event.set()
+
+    async def send_heartbeats(self, socket: web.WebSocketResponse) -> None:
+        self._events.add(event := asyncio.Event())
+        try:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                while self._payload:
+                    event.clear()
+                    await socket.send_bytes(self._payload)
+                    await event.wait()
+        finally:
+            self._events.remove(event)
 
 
 def create_session(tls: TlsFiles) -> aiohttp.ClientSession:
-    """Return a session for the status endpoint, etcd and Patroni. An error status raises one of REQUEST_ERRORS."""
+    """Return a session for the endpoints of the nodes. An error status raises one of REQUEST_ERRORS."""
     connector = aiohttp.TCPConnector(ssl=tls.create_context(ssl.Purpose.SERVER_AUTH))
     return aiohttp.ClientSession(connector=connector, raise_for_status=True)
 
@@ -35,8 +60,8 @@ async def open_operator_session(ledger_secrets: Sequence[str]) -> AsyncIterator[
 
 
 @contextlib.asynccontextmanager
-async def serve_status(member: Member, tls: TlsFiles, status: NodeStatus) -> AsyncIterator[None]:
-    has_ended = False
+async def serve_status(member: Member, tls: TlsFiles, status: NodeStatus) -> AsyncIterator[HeartbeatFeed]:
+    has_ended, feed = False, HeartbeatFeed()
 
     async def get_status(_: web.Request) -> web.Response:
         if not has_ended:
@@ -46,16 +71,27 @@ async def serve_status(member: Member, tls: TlsFiles, status: NodeStatus) -> Asy
         response.force_close()
         return response
 
+    async def stream_heartbeats(request: web.Request) -> web.StreamResponse:
+        socket = web.WebSocketResponse(timeout=0.01, compress=False)
+        try:
+            await socket.prepare(request)
+        except REQUEST_ERRORS:
+            return web.Response(status=503)  # The peer has closed the connection.
+        await feed.send_heartbeats(socket)
+        return socket
+
     application = web.Application()
     application.router.add_get("/status", get_status)
+    application.router.add_get(HEARTBEAT_PATH, stream_heartbeats)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
         context = tls.create_context(ssl.Purpose.CLIENT_AUTH)
         await web.TCPSite(runner, member.host, member.status_port, ssl_context=context).start()
-        yield
+        yield feed
     finally:
         has_ended = True
+        feed.publish(b"")
         await runner.cleanup()
 
 

@@ -1,7 +1,7 @@
 """Runs a command whose descendants leave the node's process group, and makes them follow that group.
 
-Patroni starts the postmaster in a new session, and every PostgreSQL process calls setsid(), so a signal to the
-node's group misses them. The subreaper leaves the group too, keeps the command in it, and adopts all descendants.
+Every child of the postmaster calls setsid(), so a signal to the node's
+group misses them. The subreaper leaves the group too, keeps the command in it, and adopts all descendants.
 When the command is stopped, continued or terminated, it does the same to them.
 
 Usage: python -m nobleflow.ledger.node.subreaper LOCK_DESCRIPTOR COMMAND...

@@ -1,13 +1,9 @@
-"""Runs one ledger node: the ledger service, and behind the startup barrier etcd, Patroni and PostgreSQL."""
+"""Runs one ledger node: the ledger service, PostgreSQL and its replication."""
 
 import asyncio
-import contextlib
 import logging
 import shutil
 import signal
-import sys
-import time
-from asyncio.subprocess import Process
 from secrets import token_hex
 
 import aiohttp
@@ -15,35 +11,26 @@ import aiohttp
 from nobleflow.ledger.node.binaries import prepare_server_directory
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import NodeConfig
-from nobleflow.ledger.node.damaged_pages import demote_damaged_primary, load_damage_mark
+from nobleflow.ledger.node.damaged_pages import load_damage_mark
 from nobleflow.ledger.node.database import LocalDatabase
-from nobleflow.ledger.node.etcd import EtcdClient, build_etcd_command
 from nobleflow.ledger.node.launcher import Launcher, ServerError, lock_directory
-from nobleflow.ledger.node.patroni_state import ClusterState, create_cluster_state, read_cluster_state
-from nobleflow.ledger.node.recovery import NodeStatus, find_restart_reason
-from nobleflow.ledger.node.repair import repair_stalled_standby
+from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.replication import Replication
 from nobleflow.ledger.node.rotation import SecretRotation
-from nobleflow.ledger.node.server_config import (
-    build_dynamic_configuration,
-    write_server_configuration,
-)
+from nobleflow.ledger.node.server_config import write_access_rules
 from nobleflow.ledger.node.service_process import ServiceProcess
-from nobleflow.ledger.node.startup_barrier import StartupBarrier
-from nobleflow.ledger.node.status import REQUEST_ERRORS, create_session, fetch_statuses, serve_status
+from nobleflow.ledger.node.status import HeartbeatFeed, create_session, serve_status
 from nobleflow.ledger.node.subreaper import adopt_orphans, kill_descendants
-from nobleflow.ledger.node.watchdog import Watchdog
+from nobleflow.ledger.node.version1.formation import ELECTION_VERSION
+from nobleflow.ledger.node.version1.servers import PatroniServers
+from nobleflow.network.version_file import load_cluster_version
 
 _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.2
-_STOP_TIMEOUT_SECONDS = 8.0
 _MIN_FREE_BYTES = 16 * 2**20  # One WAL segment.
-_MIN_FREE_BYTES_TO_JOIN = 192 * 2**20  # A new etcd member allocates 128 MiB, which each restart frees again.
+_MIN_FREE_BYTES_TO_JOIN = 192 * 2**20  # The margin keeps a node from leaving again at once.
 
 logger = logging.getLogger(__name__)
-
-
-class RestartRequiredError(Exception):
-    """The servers must be killed and the node must pass the startup barrier again."""
 
 
 async def run_node(config: NodeConfig) -> None:
@@ -68,7 +55,7 @@ async def run_node(config: NodeConfig) -> None:
                 await Attempt(config, rotation, launcher).run(stop_requested)
             except ExceptionGroup as errors:
                 # Also after an unexpected error: a restart is always safe, and an exit can stop the other two nodes.
-                _, unexpected = errors.split((RestartRequiredError, ServerError))
+                _, unexpected = errors.split(ServerError)
                 logger.warning("restarting the servers", extra={"reason": _describe_error(errors)}, exc_info=unexpected)
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
             finally:
@@ -80,21 +67,21 @@ def _describe_error(error: BaseException) -> str:
 
 
 class Attempt:
-    """One passage through the startup barrier, and the life of the servers that follows it."""
+    """One life of the node. It knows nothing of the previous one but what the peers tell it."""
 
     def __init__(self, config: NodeConfig, rotation: SecretRotation, launcher: Launcher) -> None:
         self._config = config
         self._rotation = rotation
         self._launcher = launcher
         self._status = NodeStatus(attempt_id=token_hex(8), member_names=tuple(member.name for member in config.members))
-        self._patroni: Process | None = None
+        self._status.cluster_version = load_cluster_version(config.data_directory).value
+        self._servers: PatroniServers | Replication | None = None
 
         config.server_directory.mkdir(mode=0o700, exist_ok=True)
-        shutil.rmtree(config.etcd_directory, ignore_errors=True)
         shutil.rmtree(config.staging_directory, ignore_errors=True)
         self._status.has_damaged_page = load_damage_mark(config)
         self._tls = write_certificates(config.tls_directory, rotation.get_ledger_secrets(), config.member.host)
-        self._patroni_file = write_server_configuration(config, self._tls)
+        write_access_rules(config, self._tls)
         self._service = ServiceProcess(config, self._tls, self._status)
         self._database = LocalDatabase(config, self._tls, launcher)
         self._database.reset_volatile_files()
@@ -104,8 +91,11 @@ class Attempt:
         """Return after a clean shutdown, because of `stop_requested` or to load new certificates."""
         await self._database.validate_parameters()
         async with (
+            # The exit of the last server would orphan the process group. If one of its processes is stopped then, the
+            # kernel sends SIGHUP to all of them.
+            self._launcher.start_server(["sleep", "infinity"]),
             create_session(self._tls) as session,
-            serve_status(self._config.member, self._tls, self._status),
+            serve_status(self._config.member, self._tls, self._status) as feed,
             asyncio.TaskGroup() as group,
         ):
             stop_conditions = [
@@ -114,11 +104,13 @@ class Attempt:
             ]
             tasks = [
                 group.create_task(self._service.run()),
-                group.create_task(self._run_servers(session)),
+                group.create_task(self._run_servers(session, feed)),
+                group.create_task(self._monitor_local_faults()),
             ]
             await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
             logger.info("stopping the servers", extra={"reason": "signal" if stop_requested.is_set() else "rotation"})
-            await self._stop_patroni()
+            if self._servers:
+                await self._servers.stop()
             for task in (*stop_conditions, *tasks):
                 task.cancel()
 
@@ -128,73 +120,21 @@ class Attempt:
             return f"data_dir={self._config.data_directory} has {free_bytes=}, less than {min_free_bytes}"
         return None if self._service.is_startable else "the ledger service is not listening"
 
-    async def _run_servers(self, session: aiohttp.ClientSession) -> None:
+    async def _run_servers(self, session: aiohttp.ClientSession, feed: HeartbeatFeed) -> None:
         while reason := self._find_local_fault(_MIN_FREE_BYTES_TO_JOIN):
             self._status.waiting_reason = reason
             await asyncio.sleep(0.05)
-        await StartupBarrier(self._config, self._status, session, self._database).wait_until_open()
-        self._status.role = "catching_up"
-        formation = self._status.formation
-        command = build_etcd_command(self._config, self._tls, "".join(formation.attempt_ids) if formation else None)
-        etcd = EtcdClient(session, self._config.member)
-        async with self._launcher.start_server(command) as server, asyncio.TaskGroup() as group:
-            group.create_task(self._run_patroni(etcd))
-            group.create_task(self._monitor_cluster(session, etcd))
-            group.create_task(Watchdog(self._config, self._tls, self._status, session).run())
-            group.create_task(repair_stalled_standby(self._config, self._status, session))
-            group.create_task(demote_damaged_primary(self._config, self._tls, self._status, session))
-            raise ServerError(f"etcd exited with code={await server.wait()}")
+        has_own_commits = False
+        if self._status.cluster_version < ELECTION_VERSION:
+            self._servers = PatroniServers(self._config, self._tls, self._status, self._launcher, session)
+            has_own_commits = await self._servers.run_until_upgrade()
+        self._status.has_left_patroni = True
+        self._servers = Replication(
+            self._config, self._tls, self._status, self._launcher, session, feed, has_own_commits=has_own_commits
+        )
+        await self._servers.run()
 
-    async def _run_patroni(self, etcd: EtcdClient) -> None:
-        while not await self._prepare_etcd(etcd):
-            await asyncio.sleep(0.05)
-        command = [sys.executable, "-m", "nobleflow.ledger.node.patroni_main", str(self._patroni_file)]
-        async with self._launcher.start_server(command) as self._patroni:
-            exit_code = await self._patroni.wait()
-            if self._patroni is not None:
-                raise ServerError(f"Patroni exited with code={exit_code}")
-
-    async def _prepare_etcd(self, etcd: EtcdClient) -> bool:
-        """Return whether Patroni may start. It reads the local member without a quorum, so that must be current."""
-        with contextlib.suppress(*REQUEST_ERRORS):
-            if self._status.formation:
-                await create_cluster_state(etcd, self._status.formation, build_dynamic_configuration())
-            await read_cluster_state(etcd, is_linearizable=True)
-            return await etcd.has_cluster_version()
-        return False
-
-    async def _stop_patroni(self) -> None:
-        patroni, self._patroni = self._patroni, None
-        if patroni:
-            with contextlib.suppress(ProcessLookupError, TimeoutError):
-                patroni.terminate()
-                async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
-                    await patroni.wait()
-
-    async def _monitor_cluster(self, session: aiohttp.ClientSession, etcd: EtcdClient) -> None:
-        seconds_without_quorum = 0.0
-        while True:
-            if fault := self._find_local_fault(_MIN_FREE_BYTES):
-                raise RestartRequiredError(fault)
-            # The peers are read first: a node that was waiting then cannot be in a later state by its own merit.
-            peers = await fetch_statuses(session, self._config.peers)
-            start_time = time.monotonic()
-            state = ClusterState()
-            with contextlib.suppress(*REQUEST_ERRORS):
-                state = await read_cluster_state(etcd, is_linearizable=True)
-            if state.standby_names:
-                self._config.single_copy_file.unlink(missing_ok=True)
-            if (role := state.get_role(self._config.member.name)) != self._status.role:
-                logger.info("role changed", extra={"role": role})
-                self._status.role = role
-            has_both_peers = len(peers) == len(self._config.peers)
-            self._status.has_silent_peer = not has_both_peers
-            if state.system_id or not has_both_peers:
-                seconds_without_quorum = 0.0
-            else:
-                seconds_without_quorum += min(time.monotonic() - start_time, 1.0) + _MONITOR_INTERVAL_SECONDS
-            if has_both_peers and (
-                reason := find_restart_reason(self._status, peers, state.candidate_names, seconds_without_quorum)
-            ):
-                raise RestartRequiredError(reason)
+    async def _monitor_local_faults(self) -> None:
+        while not (self._servers and (fault := self._find_local_fault(_MIN_FREE_BYTES))):
             await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+        raise ServerError(fault)

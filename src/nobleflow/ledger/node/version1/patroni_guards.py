@@ -16,8 +16,8 @@ from patroni.postgresql import Postgresql
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.sync import SyncHandler
 
-from nobleflow.ledger.node.patroni_loop import LedgerHa, select_following_members, select_upgraded_members
 from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME
+from nobleflow.ledger.node.version1.patroni_loop import LedgerHa, select_following_members, select_upgraded_members
 
 _call_rpc = PatroniEtcd3Client.call_rpc
 _set_standby_names = ConfigHandler.set_synchronous_standby_names

@@ -1,11 +1,11 @@
-"""Runs Patroni with the ledger's guards. Usage: python -m nobleflow.ledger.node.patroni_main CONFIG"""
+"""Runs Patroni with the ledger's guards. Usage: python -m nobleflow.ledger.node.version1.patroni_main CONFIG"""
 
 from patroni.__main__ import main
 from patroni.utils import Retry
 
 if __name__ == "__main__":
     # Patroni imports this module again in the process that starts PostgreSQL, which needs no guards.
-    from nobleflow.ledger.node.patroni_guards import install_guards
+    from nobleflow.ledger.node.version1.patroni_guards import install_guards
 
     install_guards()
     # A request that is sent while etcd's leader is dead times out after 1 s. Patroni then waits for a random time of

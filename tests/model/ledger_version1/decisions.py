@@ -8,18 +8,17 @@ from unittest.mock import patch
 
 from patroni.dcs.etcd3 import base64_decode, base64_encode
 
-from nobleflow.ledger.node import patroni_guards
-from nobleflow.ledger.node.etcd import Entry
 from nobleflow.ledger.node.history import History
-from nobleflow.ledger.node.patroni_state import ClusterState
 from nobleflow.ledger.node.recovery import (
     EmptyCopy,
     FormationError,
     NodeStatus,
     ReadableCopy,
-    find_restart_reason,
-    propose_formation,
 )
+from nobleflow.ledger.node.version1 import patroni_guards
+from nobleflow.ledger.node.version1.etcd import Entry
+from nobleflow.ledger.node.version1.formation import find_restart_reason, propose_formation
+from nobleflow.ledger.node.version1.patroni_state import ClusterState
 
 NAMES = "abc"
 

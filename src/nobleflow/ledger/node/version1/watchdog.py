@@ -18,14 +18,14 @@ import asyncpg
 
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.etcd import EtcdClient
-from nobleflow.ledger.node.etcd_leadership import watch_etcd_leadership
-from nobleflow.ledger.node.link_latency import is_link_fast, is_link_slow
-from nobleflow.ledger.node.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.node.recovery import NodeStatus
-from nobleflow.ledger.node.server_config import LEDGER_USER, SUPERUSER
+from nobleflow.ledger.node.server_config import LEDGER_USER, POSTGRES_ERRORS, SUPERUSER
 from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, STATUS_TIMEOUT_SECONDS, StallDetector
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+from nobleflow.ledger.node.version1.etcd import EtcdClient
+from nobleflow.ledger.node.version1.etcd_leadership import watch_etcd_leadership
+from nobleflow.ledger.node.version1.link_latency import is_link_fast, is_link_slow
+from nobleflow.ledger.node.version1.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
 from nobleflow.ledger.storage.postgres_migrations import has_pending_migrations
 from nobleflow.network.errors import ConfigError
 
@@ -36,7 +36,6 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _PROBE_CONNECT_TIMEOUT_SECONDS = 4.0
 _SUSPICION_SECONDS = 0.3
 _STATE_INTERVAL_SECONDS = 0.5
-_POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
 logger = logging.getLogger(__name__)
 
@@ -84,7 +83,7 @@ class Watchdog:
             statuses = await fetch_statuses(self._session, [leader], STATUS_TIMEOUT_SECONDS)
             response_seconds = loop.time() - request_time if statuses else 0.0
             if not detector.is_schema_migrated and any(status.service is None for status in statuses.values()):
-                with contextlib.suppress(ConfigError, *_POSTGRES_ERRORS):
+                with contextlib.suppress(ConfigError, *POSTGRES_ERRORS):
                     detector.is_schema_migrated = await self._is_schema_migrated(leader)
             state = self._state
             if state.leader.value != leader.name or self._config.member.name not in state.standby_names:
@@ -145,7 +144,7 @@ class Watchdog:
             except ConnectionRefusedError:
                 # The server has exited, so there is nothing to wait for.
                 self._silence_seconds = FAILURE_TIMEOUT_SECONDS
-            except _POSTGRES_ERRORS:
+            except POSTGRES_ERRORS:
                 pass
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
 

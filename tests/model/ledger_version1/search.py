@@ -1,6 +1,6 @@
 """Searches the model of the replicated ledger exhaustively.
 
-Usage: python -m tests.model.ledger.search [COMMIT_COUNT FAULT_COUNT [WEAKENING]]
+Usage: python -m tests.model.ledger_version1.search [COMMIT_COUNT FAULT_COUNT [WEAKENING]]
 Without arguments, it runs the searches that are too long for the test suite.
 """
 
@@ -8,7 +8,7 @@ import sys
 from collections import defaultdict, deque
 from typing import NamedTuple
 
-from tests.model.ledger.steps import Bounds, Model, State, build_initial_state, list_acknowledging_disks
+from tests.model.ledger_version1.steps import Bounds, Model, State, build_initial_state, list_acknowledging_disks
 
 LONG_SEARCHES = (
     Bounds(2, 2),

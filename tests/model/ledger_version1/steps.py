@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 from nobleflow.ledger.node.history import Timeline, can_follow, is_superseded
-from tests.model.ledger.decisions import (
+from tests.model.ledger_version1.decisions import (
     NAMES,
     Disk,
     SyncKey,

@@ -24,7 +24,7 @@ from nobleflow.ledger.node.history import (
     record_promotion,
     truncate_history,
 )
-from nobleflow.ledger.node.recovery import CONFLICT_TAG
+from nobleflow.ledger.node.version1.formation import CONFLICT_TAG
 from nobleflow.network.addresses import format_address
 
 _TIMELINE_TAG = "replayed_timeline"

@@ -8,8 +8,9 @@ from typing import Any
 import aiohttp
 
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.recovery import CONFLICT_TAG, NodeStatus
+from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.status import REQUEST_ERRORS
+from nobleflow.ledger.node.version1.formation import CONFLICT_TAG
 
 _CHECK_INTERVAL_SECONDS = 1.0
 _MAX_STALLED_CHECK_COUNT = 8

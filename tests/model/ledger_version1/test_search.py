@@ -1,9 +1,9 @@
-"""The short searches of the replicated ledger's model. `python -m tests.model.ledger.search` runs the long ones."""
+"""The short searches of the model of the ledger's nodes at cluster version 1. search.py runs the long ones."""
 
 import pytest
 
-from tests.model.ledger.search import NO_RECOVERY, search_states
-from tests.model.ledger.steps import Bounds
+from tests.model.ledger_version1.search import NO_RECOVERY, search_states
+from tests.model.ledger_version1.steps import Bounds
 
 
 @pytest.mark.parametrize(("commit_count", "fault_count"), [(2, 1), (1, 2)])

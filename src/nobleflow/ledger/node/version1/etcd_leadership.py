@@ -12,14 +12,14 @@ import logging
 import aiohttp
 
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.etcd import EtcdClient
-from nobleflow.ledger.node.link_latency import (
+from nobleflow.ledger.node.status import REQUEST_ERRORS
+from nobleflow.ledger.node.version1.etcd import EtcdClient
+from nobleflow.ledger.node.version1.link_latency import (
     MAX_LATENCY_SECONDS,
     SLOW_REQUEST_TIMEOUT_SECONDS,
     is_link_fast,
     is_link_slow,
 )
-from nobleflow.ledger.node.status import REQUEST_ERRORS
 
 _CHECK_INTERVAL_SECONDS = 0.5
 # The margin prevents transfers while all latencies vary around MAX_LATENCY_SECONDS.

@@ -3,8 +3,8 @@
 import json
 from dataclasses import dataclass
 
-from nobleflow.ledger.node.etcd import Entry, EtcdClient
 from nobleflow.ledger.node.recovery import Formation, Role
+from nobleflow.ledger.node.version1.etcd import Entry, EtcdClient
 
 SCOPE = "ledger"
 

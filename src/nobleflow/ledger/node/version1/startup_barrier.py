@@ -1,4 +1,4 @@
-"""The startup barrier: applies the rules of `recovery` until this node may start etcd and Patroni."""
+"""The startup barrier: applies the rules of `formation` until this node may start etcd and Patroni."""
 
 import asyncio
 import contextlib
@@ -9,21 +9,20 @@ from msgspec.structs import replace
 
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
-from nobleflow.ledger.node.etcd import EtcdClient
 from nobleflow.ledger.node.history import is_directory_empty, read_system_id
 from nobleflow.ledger.node.launcher import ServerError
-from nobleflow.ledger.node.patroni_state import fence_sync_writes, read_cluster_state
 from nobleflow.ledger.node.recovery import (
     DatabaseCopy,
     FormationError,
     NodeStatus,
     ReadableCopy,
     UnreadableCopy,
-    find_formation,
-    propose_formation,
     select_initializer,
 )
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+from nobleflow.ledger.node.version1.etcd import EtcdClient
+from nobleflow.ledger.node.version1.formation import ELECTION_VERSION, find_formation, propose_formation
+from nobleflow.ledger.node.version1.patroni_state import fence_sync_writes, read_cluster_state
 
 _POLL_INTERVAL_SECONDS = 0.1
 _MEASUREMENT_RETRY_SECONDS = 1.0
@@ -58,6 +57,8 @@ class StartupBarrier:
     async def _try_to_open(self) -> str | None:
         """Return why the node may not start yet, or None if it may."""
         peers = await fetch_statuses(self._session, self._config.peers)
+        if max(status.cluster_version for status in (self._status, *peers.values())) >= ELECTION_VERSION:
+            return "the cluster no longer uses Patroni"
         if others := [peer.member_names for peer in peers.values() if peer.member_names != self._status.member_names]:
             return f"a peer has members={others[0]}, but this node has members={self._status.member_names}"
         self._status.formation = find_formation(self._status.attempt_id, peers)
@@ -121,6 +122,8 @@ class StartupBarrier:
             await self._measure_database()
         if isinstance(self._copy, ReadableCopy):
             self._copy = replace(self._copy, may_start_alone=self._config.single_copy_file.exists())
+        if self._status.cluster_version >= ELECTION_VERSION:
+            return "the database is of a cluster that no longer uses Patroni"
         previous_copy, self._status.copy = self._status.copy, self._copy
         if type(previous_copy) is not type(self._copy):
             return "the databases are being compared"
@@ -128,7 +131,9 @@ class StartupBarrier:
         if len(copies) < len(statuses):
             return "the databases are being compared"
         if initializer := select_initializer(copies):
-            if initializer == self._config.member.name:
+            if all(status.cluster_version for status in statuses.values()):
+                self._status.cluster_version = ELECTION_VERSION
+            elif initializer == self._config.member.name:
                 logger.warning("all three nodes are empty; creating a new ledger")
                 await self._database.initialize()
                 await self._measure_database()

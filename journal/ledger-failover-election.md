@@ -1,0 +1,79 @@
+# One election rule for the ledger's nodes
+
+## Problem
+
+Under Patroni, a commit waited for both standbys, and a promotion needed an entry in etcd that only a working primary could write.
+Six bugs followed from that, and each earlier fix had added a special case.
+
+| Bug | What stopped the ledger |
+|---|---|
+| stress-2 | One standby with syncs of 900 ms made the cluster refuse 35 to 69% of the requests, while `ledger status` exited with 0. |
+| stress-1 | A primary resumed during its failover and sent more WAL to the standby that lost the race. Both were cloned, and nothing committed until one clone had finished. |
+| [money-4](bugs/money-4-paused-successor.md), [latency-1](bugs/latency-1-slow-primary-without-standby.md) | A new primary paused or slowed down before it had a standby. |
+| [links-3](bugs/links-3-slow-primary-keeps-etcd-leadership.md), links-4 | Slow links exceeded the timeouts of etcd and of replication, which had to be 1 s because commits waited for every standby. |
+
+## Patroni's quorum mode does not detach
+
+We read `ha.py` of Patroni 4.1.6. `_is_healthiest_node` asks each member's REST API for its position, and counts a "quorum vote" for each
+that is not ahead. The voter is not told, changes nothing, and keeps its `primary_conninfo`. Its only protection against a live primary is
+that the lease has expired, after at least 20 s, and that the primary has then demoted itself. A watchdog that revokes the lock after a second
+removes that protection: the old primary commits through the loser of the race. The model below shows that loss
+(`standby_votes_while_attached`). Adding a detach step and a promise would have replaced the leader race, the sync key and the follow logic,
+which is all that we used Patroni for. So we replaced it, and etcd with it.
+
+## The rule
+
+`election.py` has it, without I/O.
+
+1. A commit needs the primary and either standby (`ANY 1`). A standby's name contains the random id of the timeline, and it takes that name only
+   after it has verified that its WAL is a prefix.
+2. A **ballot** is a term and two or three attempt ids. A node joins one ballot per term. Each voter detaches and publishes its position, and
+   each computes the same winner, so there is no request to promote and no second round.
+3. A restarted node takes the term from both peers, and a **minimum rank** from a position that the primary read after it had seen the restart.
+   Two voters suffice if the winner reaches both minimum ranks. Otherwise all three vote, by the rule that the formation already had.
+
+Decisions on the way:
+
+| Question | Choice, and the alternative |
+|---|---|
+| Requests or heartbeats? | Each node pushes its whole state on every change and ten times a second. A constant delay then is no silence, so slow links need no special case. The prototype polled, and had to add round trips to its timeout. |
+| When may a restarted node vote? | The prototype waited until it had caught up, which for a clone takes hours. With the minimum rank, an empty node can vote for the other standby at once. |
+| What if a vote is still in transit when its sender restarts? | The restarted node would learn the old term from both peers, acknowledge for the old primary, and then its old vote would elect another. So a node votes only after it has seen the others join. The prototype's model could not express this. |
+| What if two nodes have restarted? | We first meant to take the term from their disks. A disk from before a restore would then depose a healthy primary. Now all three vote. |
+| Where is the term stored? | It is the timeline's number. With a comment in the history file, as in the prototype, an abandoned promotion and its successor share a number, and overwrite each other's files in a WAL archive. PostgreSQL takes the first number without a history file, so empty files fill the gap. |
+| When has a standby detached? | A reload is asynchronous, so seeing no WAL receiver proves nothing. The receiver verifies the primary through a symbolic link, which we remove first. |
+| When has it replayed everything? | `xlogrecovery.c` can sleep once after the receiver's exit, before it reads the last WAL, so the wait event alone is no proof. If the replayed position is below the received one, `pg_waldump` must find no whole record in between. |
+| Who replaces a primary that responds? | It does so itself, with a clean shutdown, after which it needs no clone. That serves a stall, slow links, a damaged page and SIGTERM. |
+
+## Upgrading from 0.5.0
+
+The two protocols cannot run side by side, since Patroni knows no terms. So a node runs Patroni at cluster version 1, from the package
+`version1`, and the election from version 2 on. It learns the version from its file, from a peer's status, or from the row in a restored
+database. Three empty nodes of this release raise it themselves, and never start etcd.
+
+| Option for the change | Verdict |
+|---|---|
+| Elect as soon as all three run this release | Turning back would need the opposite change too. |
+| Every node restarts, and all three vote | Safe, but a crash at that moment stops the ledger until that node returns. |
+| **A node that Patroni could have promoted keeps its vote** | Chosen. It has not restarted, and every commit of version 1 is also on two disks. So any two such nodes can elect. |
+
+One standby leaves first, which delays nothing. Then the primary shuts down cleanly, and the other standby follows. No order is needed for safety:
+a ballot needs two nodes that have left, and the third can neither commit nor keep etcd's quorum alone. Patroni may still promote that third node, so an
+elected timeline outranks any of Patroni's, whatever its number. A disk of version 1 that returns later cannot pass the startup barrier, which
+needs both peers.
+
+## The model
+
+`tests/model/ledger_election` runs the product's `advance_voter` on three nodes, with delayed, queued and cut heartbeats, restarts with any earlier
+or empty disk of one node, false suspicions, handovers and expired ballots. Six weakenings each lose a commit, and the same searches are safe without them.
+The model does not include the change from version 1, restores, or PostgreSQL's own steps.
+
+It found no lost commit, but two faults of liveness that the tests on real nodes had passed:
+
+- With one stale heartbeat, a ballot failed and was proposed again at the speed of the network, and each used up a term. Now a node waits 0.25 s.
+- A primary kept the ballot that it had won, and so was not available when both peers restarted. The three then waited without end.
+
+## What failed on the way
+
+- **A hung service died of SIGHUP at a handover.** PostgreSQL was the only process whose parent is in another group of the session, so its exit orphaned
+  the node's process group, and the kernel signals such a group if a member is stopped. etcd had hidden that. An idle process now takes its place.
