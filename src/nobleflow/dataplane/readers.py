@@ -163,7 +163,8 @@ class TokenOutput:
         self._keepalive, self.row.is_chunked = keepalive, is_chunked
 
     def queue_token_events(self, message_queue: MessageQueue, connection_handle: int) -> None:
-        """Bypass `write` for tokens. All outputs of a process must name the same queue."""
+        """Bypass `write` for tokens, as the response starts. All outputs of a process must name the same queue."""
+        self.row.has_written = True
         self._readers.message_queue, self.row.connection_handle = message_queue, connection_handle
 
     def hide_stop_strings(self, strings: Sequence[str]) -> None:

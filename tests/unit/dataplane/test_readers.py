@@ -5,6 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from nobleflow.dataplane.batches import build_text_batch
+from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.readers import EVERY_TOKEN, ReaderTable, TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import FIRST_OFFSET, NUMBER, TEXT, TOKEN_IDS, TOKEN_TEXTS
 from tests.unit.dataplane.support import count_tokens_until_stop, decode_tokens, draw_ranges, stop_lists, token_lists
@@ -113,6 +114,16 @@ def test_keepalive_follows_each_period_without_a_write():
         client.readers.send_keepalives()
         message_counts.append(client.messages.count(b"keepalive"))
     assert message_counts == [0, 1, 1, 2]
+
+
+def test_start_of_a_response_counts_as_a_write():
+    client = Client(TokenFormat(template=RUN_TEMPLATE))
+    client.output.queue_token_events(MessageQueue(), 1)
+    message_counts = []
+    for _ in range(2):
+        client.readers.send_keepalives()
+        message_counts.append(client.messages.count(b"keepalive"))
+    assert message_counts == [0, 1]
 
 
 def test_late_check_does_not_wait_for_another_period():
