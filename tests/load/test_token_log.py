@@ -10,12 +10,14 @@ from bench_fastpath import EventParser, TokenCounter, TokenLog
 from nobleflow.bench.load import native_api
 from nobleflow.bench.load.chat_api import ChatDecoder
 from nobleflow.bench.load.event_stream import EventStreamParser
-from nobleflow.bench.load.events import Tokens
 from nobleflow.bench.load.response import NO_OFFSET
+from nobleflow.bench.load.responses_api import ResponsesDecoder
 from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
 
 RESPONSE_HEAD = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 CHAT_HEAD = 'data: {"id":"nf_1","sequence_number":'
+RESPONSES_HEAD = 'event: response.output_text.delta\ndata: {"item_id":"msg_1","sequence_number":'
+HEADS = {"native": "", "chat": CHAT_HEAD, "responses": RESPONSES_HEAD}
 PARSER = EventParser(WORD_TEXTS, WORD_TOKEN_COUNT)
 
 
@@ -24,6 +26,9 @@ def encode_event(api, offset, token_ids):
     if api == "native":
         data = msgspec.json.encode({"offset": offset, "token_ids": token_ids, "texts": texts})
         return b"event: tokens\nid: %d\ndata: %b\n\n" % (offset + len(token_ids) - 1, data)
+    if api == "responses":
+        deltas = enumerate(texts, offset + 4)
+        return "".join(f'{RESPONSES_HEAD}{number},"delta":"{text}"}}\n\n' for number, text in deltas).encode()
     choices = msgspec.json.encode([{"index": 0, "delta": {"content": "".join(texts)}, "finish_reason": None}])
     return b'%b%d,"choices":%b}\n\n' % (CHAT_HEAD.encode(), offset + len(token_ids), choices)
 
@@ -34,16 +39,18 @@ def frame_chunk(event):
 
 def create_log(api, next_offset=0, counter=None):
     log = TokenLog(PARSER, counter)
-    log.next_offset, log.offset_limit, log.chat_head = next_offset, NO_OFFSET, CHAT_HEAD if api == "chat" else ""
+    log.next_offset, log.offset_limit, log.chat_head = next_offset, NO_OFFSET, HEADS[api]
     return log
 
 
 def decode_in_python(api, data):
-    decode_event = ChatDecoder(create_log(api)) if api == "chat" else native_api.decode_event
-    return [decode_event(*fields) for fields in EventStreamParser().parse_events(RESPONSE_HEAD + data)]
+    decoders = {"chat": ChatDecoder(create_log(api)), "responses": ResponsesDecoder(create_log(api))}
+    decode_event = decoders.get(api, native_api.decode_event)
+    events = [decode_event(*fields) for fields in EventStreamParser().parse_events(RESPONSE_HEAD + data)]
+    return [(event.offset + index, token_id) for event in events for index, token_id in enumerate(event.token_ids)]
 
 
-@pytest.mark.parametrize("api", ["native", "chat"])
+@pytest.mark.parametrize("api", HEADS)
 def test_both_parsers_read_the_same_tokens_from_correct_and_mutated_events(api):
     random, refusal_count = Random(1), 0
     for _ in range(5000):
@@ -54,7 +61,7 @@ def test_both_parsers_read_the_same_tokens_from_correct_and_mutated_events(api):
         for chunk in map(frame_chunk, (event, mutated_event)):
             log = create_log(api, offset)
             if log.record_read(chunk, 1.0) == b"":
-                assert decode_in_python(api, chunk) == [Tokens(offset, array("I", log.get_token_ids()).tolist())]
+                assert decode_in_python(api, chunk) == list(enumerate(array("I", log.get_token_ids()), offset))
             else:
                 assert (log.token_count, log.next_offset) == (0, offset)
                 assert chunk != frame_chunk(event)
@@ -62,7 +69,7 @@ def test_both_parsers_read_the_same_tokens_from_correct_and_mutated_events(api):
     assert refusal_count > 4000
 
 
-@pytest.mark.parametrize("api", ["native", "chat"])
+@pytest.mark.parametrize("api", HEADS)
 def test_a_gap_a_partial_chunk_and_the_watched_offset_are_left_to_python(api):
     counter = TokenCounter()
     log = create_log(api, counter=counter)

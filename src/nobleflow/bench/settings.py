@@ -19,7 +19,7 @@ from nobleflow.protocol.credentials import Secrets
 DRAIN_TIMEOUT_SECONDS = 300.0
 """How long open streams are awaited after `duration_s`, and after the last progress of a worker on one of them."""
 
-ClientApi = Literal["native", "chat"]
+ClientApi = Literal["native", "chat", "responses"]
 
 
 class BenchError(Exception):

@@ -29,7 +29,7 @@ app = typer.Typer()
 
 WorkloadArgument = Annotated[Path, typer.Argument(metavar="WORKLOAD.toml", help="See workloads/README.md.")]
 ScaleOption = Annotated[float, typer.Option(help="Multiplies the request rate, the fleet, the wallets and the faults.")]
-ApiOption = Annotated[ClientApi, typer.Option(help="Clients create streams with the native API or Chat Completions.")]
+ApiOption = Annotated[ClientApi, typer.Option(help="Clients create streams with this API.")]
 ReportOption = Annotated[
     Path | None, typer.Option(help="Write the JSON report here, with a .png and a .npz beside it.")
 ]

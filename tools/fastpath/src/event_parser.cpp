@@ -80,3 +80,19 @@ bool EventParser::parse_chat_event(std::string_view event, std::string_view head
   } while (!event.empty());
   return sequence_number == offset + token_ids.size();
 }
+
+bool EventParser::parse_response_events(std::string_view events, std::string_view head, size_t offset,
+                                        std::vector<uint32_t>& token_ids) const {
+  constexpr size_t kFirstDeltaNumber = 4;
+  token_ids.clear();
+  do {
+    if (!take_text(events, head) || take_number(events) != kFirstDeltaNumber + offset + token_ids.size()) return false;
+    if (!take_text(events, R"(,"delta":")")) return false;
+    const auto entry = ids_by_text_.find(events.substr(0, events.find('"')));
+    if (entry == ids_by_text_.end()) return false;
+    token_ids.push_back(entry->second);
+    events.remove_prefix(entry->first.size());
+    if (!take_text(events, "\"}\n\n")) return false;
+  } while (!events.empty());
+  return true;
+}

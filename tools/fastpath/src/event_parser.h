@@ -20,7 +20,7 @@ class EventParser {
   EventParser(const EventParser&) = delete;
   EventParser& operator=(const EventParser&) = delete;
 
-  // Both replace `token_ids` by the event's.
+  // Each replaces `token_ids` by the event's.
 
   // Returns whether `event` is a `tokens` event from `offset`, with the right event id and texts.
   bool parse_native_event(std::string_view event, size_t offset, std::vector<uint32_t>& token_ids) const;
@@ -28,6 +28,9 @@ class EventParser {
   // Each word gives the lowest id that spells it.
   bool parse_chat_event(std::string_view event, std::string_view head, size_t offset,
                         std::vector<uint32_t>& token_ids) const;
+  // The same for consecutive deltas of the Responses API, each of one word.
+  bool parse_response_events(std::string_view events, std::string_view head, size_t offset,
+                             std::vector<uint32_t>& token_ids) const;
 
  private:
   std::vector<std::string> texts_;

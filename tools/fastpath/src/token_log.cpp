@@ -12,8 +12,9 @@ std::string_view TokenLog::record_read(std::string_view data, double now) {
       data = rest;
       continue;
     }
-    const bool is_token_event = chat_head.empty()
-                                    ? parser_->parse_native_event(*event, next_offset, event_token_ids)
+    const bool is_token_event = chat_head.empty() ? parser_->parse_native_event(*event, next_offset, event_token_ids)
+                                : chat_head.starts_with("event: ")
+                                    ? parser_->parse_response_events(*event, chat_head, next_offset, event_token_ids)
                                     : parser_->parse_chat_event(*event, chat_head, next_offset, event_token_ids);
     if (!is_token_event || next_offset + event_token_ids.size() >= offset_limit) break;
     record_tokens(event_token_ids);

@@ -34,7 +34,7 @@ class TokenLog {
   size_t next_offset = 0;
   // Must be 0 unless the next byte starts both a chunk and an event.
   size_t offset_limit = 0;
-  // For Chat Completions: the bytes of an event before its sequence number. Empty for the native API.
+  // For the OpenAI APIs: the bytes of a token event before its sequence number. Empty for the native API.
   std::string chat_head;
 
  private:

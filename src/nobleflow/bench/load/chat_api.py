@@ -103,7 +103,7 @@ class ChatDecoder:
         chunk = msgspec.json.decode(data, type=_Chunk)
         if chunk.error is not None:
             failure = Failure(chunk.error.code, tuple(chunk.error.router_urls))
-            return self._decode_error(chunk.error.code) if name == b"message" else failure
+            return decode_error(chunk.error.code, self._log) if name == b"message" else failure
         if chunk.usage is not None:
             self._token_count = chunk.usage.completion_tokens
             return None
@@ -116,10 +116,11 @@ class ChatDecoder:
         token_ids = [WORD_TEXTS.index(word) for word in _split_words(choice.delta.content)]
         return Tokens(chunk.sequence_number - len(token_ids), token_ids) if token_ids else None
 
-    def _decode_error(self, code: str) -> End | Failure:
-        """An end without a finish reason has no usage either, so its count is that of the received tokens."""
-        if code in ("cancelled", "abandoned", "invalid_prompt"):
-            return End("done", code, self._log.next_offset)
-        if code in ("no_replacement", "journal_lost"):
-            return End("interrupted", code, self._log.next_offset)
-        return Failure(code)
+
+def decode_error(code: str, log: TokenLog) -> End | Failure:
+    """An end without a finish reason has no usage either, so its count is that of the received tokens."""
+    if code in ("cancelled", "abandoned", "invalid_prompt"):
+        return End("done", code, log.next_offset)
+    if code in ("no_replacement", "journal_lost"):
+        return End("interrupted", code, log.next_offset)
+    return Failure(code)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from nobleflow.bench.history import CancelRecord, RequestRecord
-from nobleflow.bench.load import chat_api, native_api
+from nobleflow.bench.load import chat_api, native_api, responses_api
 from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.prompts import TOKEN_ID_BYTES, PromptMessage
 from nobleflow.bench.load.reader import RETRY_DELAY_RANGE_SECONDS, Reader, is_retryable
@@ -19,8 +19,12 @@ from nobleflow.bench.schedule import BEHAVIOURS, RequestPlan, get_position_index
 from nobleflow.bench.settings import RouterEntry
 from nobleflow.protocol.generation import SIMULATED_MODEL
 
-_CREATE_PATHS = {"native": native_api.CREATE_PATH, "chat": chat_api.CREATE_PATH}
-_PROMPT_DRAWERS = {"native": native_api.draw_prompt, "chat": chat_api.draw_prompt}
+_CREATE_PATHS = {"native": native_api.CREATE_PATH, "chat": chat_api.CREATE_PATH, "responses": responses_api.CREATE_PATH}
+_PROMPT_DRAWERS = {
+    "native": native_api.draw_prompt,
+    "chat": chat_api.draw_prompt,
+    "responses": responses_api.draw_prompt,
+}
 
 
 async def send_cancel(context: LoadContext, router: RouterEntry, receipt: str, api_key: str) -> CancelRecord:
@@ -89,7 +93,8 @@ class Client:
     def _build_create_request(self, prompt_fields: dict[str, object]) -> Request:
         plan = self.plan
         # Routers pass sampling parameters on unread, so only the generator learns the answer's length from `seed`.
-        fields: dict[str, object] = {"max_tokens": plan.max_tokens, "seed": plan.answer_token_count}
+        limit_name = "max_output_tokens" if self.context.settings.api == "responses" else "max_tokens"
+        fields: dict[str, object] = {limit_name: plan.max_tokens, "seed": plan.answer_token_count}
         if plan.is_priority:
             fields["service_tier"] = "priority"
         body = msgspec.json.encode({"model": SIMULATED_MODEL.name, **prompt_fields, **fields})

@@ -72,7 +72,7 @@ class LoadContext:
         return zlib.crc32(receipt.encode()) // PARTITION_COUNT % self._sample_period == 0
 
     def compute_fingerprints(self, token_ids: Sequence[int] | NDArray[np.uint32]) -> bytes:
-        if self.settings.api == "chat":
+        if self.settings.api != "native":
             return compute_fingerprints(get_lowest_ids(np.asarray(token_ids, np.uint32)))
         return compute_fingerprints(token_ids)
 

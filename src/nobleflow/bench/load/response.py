@@ -6,6 +6,7 @@ Correct token events go from the socket to the TokenLog in native code. This cla
 import sys
 import time
 from array import array
+from collections.abc import Callable
 from functools import partial
 from typing import Literal, NamedTuple
 
@@ -20,11 +21,17 @@ from nobleflow.bench.load.context import HALF_OPEN_SECONDS, LoadContext
 from nobleflow.bench.load.event_stream import EventStreamParser
 from nobleflow.bench.load.events import Accepted, End, Event, EventDecoder, Failure, Tokens
 from nobleflow.bench.load.reactor import TICK_SECONDS
+from nobleflow.bench.load.responses_api import ResponsesDecoder
 from nobleflow.bench.settings import RouterEntry
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS
 
 SLOW_RECEIVE_BUFFER_BYTES = 4096
 NO_OFFSET = sys.maxsize
+
+_OPENAI_DECODER_TYPES: dict[str, Callable[[TokenLog], EventDecoder]] = {
+    "chat": ChatDecoder,
+    "responses": ResponsesDecoder,
+}
 
 
 class Request(NamedTuple):
@@ -86,8 +93,8 @@ class Response:
         self._span_starts = [(request.next_offset, 0)]
         """The offset of each span's first token, and its index in the log."""
         self._parser = EventStreamParser()
-        is_chat = context.settings.api == "chat" and request.method == "create"
-        self._decode_event: EventDecoder = ChatDecoder(self._log) if is_chat else native_api.decode_event
+        decoder_type = _OPENAI_DECODER_TYPES.get(context.settings.api) if request.method == "create" else None
+        self._decode_event = decoder_type(self._log) if decoder_type else native_api.decode_event
         self._reading_since = time.monotonic()
         if idle_socket is None:
             self._socket = ResponseSocket(context.reactor.poller, self._log, self._receive_data, self._handle_close)

@@ -99,7 +99,7 @@ class SimulatedWorker:
         )
         self._agent.recorder = self._recorder
         self._agent.declared_speed_factor = plan.worker_class.declared_speed_factor
-        self._agent.tokenizes_messages = context.settings.api == "chat"
+        self._agent.tokenizes_messages = context.settings.api != "native"
         self._agent.start()
 
     def _create_cache(self) -> ContextCache | None:
@@ -110,7 +110,7 @@ class SimulatedWorker:
             host_token_count=self._plan.worker_class.cache_tokens,
             save_tokens_per_second=speeds.save_tokens_per_s,
             restore_tokens_per_second=speeds.restore_tokens_per_s,
-            retokenize_answer=retokenize_answer if settings.api == "chat" else None,
+            retokenize_answer=retokenize_answer if settings.api != "native" else None,
         )
 
     def _get_report_socket(self) -> WebSocket | None:
