@@ -26,18 +26,24 @@ SmolLM2-135M, build 9222, one thread of an Intel Xeon, one run each. Each varian
 | `q8_0` cache | 0.060 | 0.068 | 0.023 |
 | `bf16` cache | 0.049 | | |
 | Batches of 16 | 0.071 | | |
+| Batches of 128; two threads and batches of 2,048 | 0.042; 0.042 | | |
+| Four slots | 0.000 | | |
 
 Quantized weights are noisy because the CPU also rounds the activations to 8 bits, so any change of order changes them. F16 weights are 0.071
 from Q8_0, which estimates a GPU that does not round them. The tolerance is twice the largest honest value: 0.15 for weights below 16 bits, and 0.05 for others.
 
 | Change, on Q8_0 | Distance | Result |
 |---|---|---|
+| `--rope-freq-scale` 0.5; 0.9 | 1.555; 0.194 | Refused |
+| `--rope-freq-base` 10,000; 50,000; 1,000,000 instead of 100,000 | 0.671; 0.225; 0.524 | Refused |
+| YaRN with `--rope-scale` 2; 4 | 0.237; 0.400 | Refused |
 | `-ctk q4_0` | 0.295 | Refused |
 | Q4_K_M weights | 0.271 | Refused |
 | A random control vector at scale 0.1 | 0.153 | Refused |
 | Another end-of-text token | 0 | Refused for its stop tokens |
 | `q5_1` cache | 0.147 | Missed |
 | `--rope-freq-scale 0.95` | 0.110 | Missed |
+| A normalization epsilon of 0.001 instead of 0.00001 | 0.085 | Missed |
 | `--rope-freq-base` 10% higher | 0.062 | Missed |
 
 ## Options that we rejected

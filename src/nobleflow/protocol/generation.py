@@ -2,7 +2,7 @@
 
 import hashlib
 from math import sqrt
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct, structs
 
@@ -14,6 +14,12 @@ PREFILL_DOUBLING_TOKENS = 10_000
 """Context length at which attention has doubled the mean prefill time per token, fitted to llama.cpp benchmarks."""
 
 FinishReason = Literal["stop", "length"]
+
+JSON_OBJECT: Final = "json_object"
+CAPABILITIES = (JSON_OBJECT,)
+"""What a worker may declare, and a request may need. A request needs at most one, so a later one may imply others."""
+CAPABILITIES_CLUSTER_VERSION = 2
+"""An earlier leader would give the stream to any worker."""
 
 MAX_TOKEN_ID = (1 << 31) - 1
 TokenId = Annotated[int, Meta(ge=0, le=MAX_TOKEN_ID)]
@@ -40,6 +46,8 @@ class GenerationRequest(Struct, omit_defaults=True):
     min_p: float | None = None
     repetition_penalty: float | None = None
     sampler_options: SamplerOptions | None = None
+    output_format: Literal["json_object"] | None = None
+    """It needs the capability of that name."""
 
     def apply_defaults(self, defaults: SamplingDefaults) -> "GenerationRequest":
         values = structs.asdict(defaults)
@@ -103,6 +111,11 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 def compute_fingerprint_digest(fingerprint: str) -> bytes:
     return hashlib.sha256(fingerprint.encode()).digest()[:8]
+
+
+def encode_capability(capability: str) -> bytes:
+    """Return what a capability appends to the version of a model's pool."""
+    return f"+{capability}".encode() if capability else b""
 
 
 SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)

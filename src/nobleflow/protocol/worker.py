@@ -87,6 +87,8 @@ class Hello(Frame, tag="hello"):
     extra_sequence_count: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
     """Further jobs that it accepts if the prompts plus `max_tokens` of all its streams fit `shared_context_tokens`."""
     shared_context_tokens: Count = 0
+    capabilities: Annotated[tuple[Name, ...], Meta(max_length=32)] = ()
+    """Routers ignore those that are not in their CAPABILITIES."""
 
 
 class Accepted(Frame, tag="accepted"):

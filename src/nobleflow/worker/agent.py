@@ -151,6 +151,7 @@ class WorkerAgent:
             profile.standby_slot_count,
             outlasts_refusals=True,
             answers_stopped_jobs=True,
+            capabilities=profile.capabilities,
             extra_sequence_count=profile.extra_sequence_count,
             shared_context_tokens=profile.shared_context_tokens,
         )

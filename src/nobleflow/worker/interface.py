@@ -76,6 +76,7 @@ class GeneratorProfile(Struct, frozen=True):
     """Jobs beyond the slots, which the generator refuses if its memory is short."""
     shared_context_tokens: int = 0
     """The memory of all slots together, which extra sequences share."""
+    capabilities: tuple[str, ...] = ()
 
 
 class GeneratorListener(Protocol):

@@ -12,12 +12,14 @@ from functools import partial
 from http import HTTPStatus
 
 import msgspec
+from llguidance import LLTokenizer
 
 from nobleflow.protocol.worker import compute_tokenization_timeout
+from nobleflow.worker.grammar import InvalidPrefixError, JsonObjectMatcher, TokenMask
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
-from nobleflow.worker.llama_sampling import ServerSampler, is_seeded
+from nobleflow.worker.llama_sampling import MASK_ATTEMPT_COUNT, ServerSampler, needs_single_tokens
 from nobleflow.worker.llama_slots import Slot, select_slot
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
@@ -30,6 +32,7 @@ class _SlotJob:
     prompt_token_ids: list[int]
     cache_scope: bytes
     slot: Slot
+    matcher: JsonObjectMatcher | None
     sample: tuple[list[int], Completion] | None = None
     """A context and the tokens that follow it. A prefill samples one, which saves a call when the job may decode."""
 
@@ -46,6 +49,7 @@ class LlamaGenerator:
         self,
         client: LlamaClient,
         sampler: ServerSampler,
+        tokenizer: LLTokenizer,
         profile: GeneratorProfile,
         predictor: StepPredictor,
         context_tokens: int,
@@ -55,6 +59,7 @@ class LlamaGenerator:
         self.step_end_time = 0.0
         self._client = client
         self._sampler = sampler
+        self._tokenizer = tokenizer
         self._predictor = predictor
         self._context_tokens = context_tokens
         self._listener: GeneratorListener
@@ -186,7 +191,8 @@ class LlamaGenerator:
         context = prompt_token_ids + job.prefix_token_ids
         slot = select_slot(self._list_free_slots(), cache_scope, context)
         job.prefill_position = slot.count_cached_tokens(cache_scope, context)
-        self._jobs[job] = _SlotJob(job, prompt_token_ids, cache_scope, slot)
+        matcher = JsonObjectMatcher(self._tokenizer) if job.request.output_format else None
+        self._jobs[job] = _SlotJob(job, prompt_token_ids, cache_scope, slot, matcher)
         self._listener.handle_job_accepted(job)
         self.update_job(job)
 
@@ -218,7 +224,7 @@ class LlamaGenerator:
     ) -> None:
         """`has_tokens` and `is_urgent` describe the previous step, which is reported with this one's prediction."""
         chunk = self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0)
-        step = Step(len(decoding), chunk, any(is_seeded(state.job.request) for state in decoding))
+        step = Step(len(decoding), chunk, any(needs_single_tokens(state.job.request) for state in decoding))
         self.step_count += 1
         self.predicted_step_seconds = self._predictor.predict_upper_bound(step)
         self.step_end_time = time.monotonic() + self.predicted_step_seconds
@@ -245,6 +251,39 @@ class LlamaGenerator:
 
     async def _advance_job(self, state: _SlotJob, context: list[int], token_count: int) -> None:
         """Extend the slot's cache to `context` and sample. Meanwhile the job may get another prefix, or be removed."""
+        job = state.job
+        try:
+            if state.matcher and len(context) >= job.prompt_token_count:
+                mask = state.matcher.compute_mask(context[job.prompt_token_count :])
+                completion = await self._sample_allowed_token(state, context, mask)
+            else:
+                completion = await self._sample_tokens(state, context, token_count)
+        except (LlamaRequestError, InvalidPrefixError) as error:
+            state.slot.scope, state.slot.token_ids = None, []
+            if job in self._jobs:
+                self._fail_job(job, error)
+            return
+        state.sample = context, completion
+        if job in self._jobs:
+            self._update_progress(state)
+
+    async def _sample_allowed_token(self, state: _SlotJob, context: list[int], mask: TokenMask) -> Completion:
+        if not mask.allowed_count:  # The answer is complete. The call keeps the slot's cache as after any other end.
+            return msgspec.structs.replace(await self._sample_tokens(state, context, 1), stop_type="eos")
+        for attempt_index in range(MASK_ATTEMPT_COUNT):
+            completion = await self._sample_tokens(state, context, 1, mask, attempt_index)
+            if completion.stop_type != "eos" and mask.allows_token(completion.tokens[0]):
+                return completion
+        raise LlamaRequestError("llama-server sampled a token that logit_bias denies", HTTPStatus.INTERNAL_SERVER_ERROR)
+
+    async def _sample_tokens(
+        self,
+        state: _SlotJob,
+        context: list[int],
+        token_count: int,
+        mask: TokenMask | None = None,
+        attempt_index: int = 0,
+    ) -> Completion:
         job, slot = state.job, state.slot
         reuses_cache = slot.scope == state.cache_scope
         is_whole_cache = reuses_cache and slot.token_ids == context
@@ -253,25 +292,19 @@ class LlamaGenerator:
         sample_tokens = partial(
             self._sampler.sample_tokens, slot.index, request=job.request, offset=len(context) - job.prompt_token_count
         )
-        try:
-            if is_whole_cache:
-                # The server would step back by one token, and abort if the model has recurrent layers.
-                await sample_tokens(context[:-1] or context, 1, reuses_cache=len(context) > 1)
-                reuses_cache = len(context) > 1
-            completion = await sample_tokens(context, token_count, reuses_cache=reuses_cache)
-        except LlamaRequestError as error:
-            slot.scope, slot.token_ids = None, []
-            if job in self._jobs:
-                self._fail_job(job, error)
-            return
+        if is_whole_cache:
+            # The server would step back by one token, and abort if the model has recurrent layers.
+            await sample_tokens(context[:-1] or context, 1, reuses_cache=len(context) > 1)
+            reuses_cache = len(context) > 1
+        completion = await sample_tokens(
+            context, token_count, mask=mask, attempt_index=attempt_index, reuses_cache=reuses_cache
+        )
         # The server has not evaluated the last token that it sampled.
         slot.scope, slot.token_ids = state.cache_scope, context + completion.tokens[:-1]
-        state.sample = context, completion
-        if job in self._jobs:
-            self._update_progress(state)
+        return completion
 
-    def _fail_job(self, job: Job, error: LlamaRequestError) -> None:
-        if error.status != HTTPStatus.BAD_REQUEST:
+    def _fail_job(self, job: Job, error: LlamaRequestError | InvalidPrefixError) -> None:
+        if isinstance(error, LlamaRequestError) and error.status != HTTPStatus.BAD_REQUEST:
             self._listener.handle_job_failed(job, "failed")
         elif job.prefix_token_ids or job.token_ids:
             self._listener.handle_job_failed(job, "invalid_request")

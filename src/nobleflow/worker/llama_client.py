@@ -98,6 +98,21 @@ class Completion(Struct):
     timings: _Timings
 
 
+class WeightedToken(Struct, rename={"token_bytes": "bytes", "probability": "prob"}):
+    id: int
+    token_bytes: list[int]
+    probability: float
+
+
+class _Distribution(Struct):
+    top_probs: list[WeightedToken]
+
+
+class WeightedCompletion(Completion):
+    completion_probabilities: list[_Distribution] = []
+    """What the server's samplers left. It omits them if its token ends inside a character."""
+
+
 class _Prompt(Struct):
     prompt: str
 
@@ -240,13 +255,14 @@ class LlamaClient:
         ]
         return set(with_special) - set(without_special)
 
-    async def list_token_bytes(self) -> list[bytes]:
+    async def list_token_bytes(self, settings: dict[str, Any]) -> list[bytes]:
         """Return what the server writes for each id; nothing for a control token, unless it has --special.
 
         Only a list of probabilities has the bytes of tokens that are not valid UTF-8, so this asks for all of them.
         """
         token_count = (await self.get_model_metadata()).n_vocab
-        body = {"prompt": "a", "n_predict": 1, "n_probs": token_count, "grammar": _build_grammar("a")}
+        bias = [[(await self.tokenize("~"))[-1], 1000]]  # It omits them if its sample is part of a character.
+        body = settings | {"prompt": "a", "n_predict": 1, "n_probs": token_count, "logit_bias": bias}
         position = (await self._send_request("/completion", body, _Probabilities)).completion_probabilities[0]
         tokens = {candidate.id: bytes(candidate.token_bytes) for candidate in position.top_logprobs}
         if tokens.keys() != set(range(token_count)):
@@ -267,7 +283,8 @@ class LlamaClient:
     ) -> Completion:
         """Extend the slot's cache to `context` and sample `token_count` tokens."""
         settings = settings | {"n_predict": token_count, "return_tokens": True}
-        return await self._request_completion(slot_index, context, settings, reuses_cache, Completion)
+        reply_type = WeightedCompletion if "n_probs" in settings else Completion
+        return await self._request_completion(slot_index, context, settings, reuses_cache, reply_type)
 
     async def score_tokens(
         self, context: list[int], candidate_count: int, settings: dict[str, Any], reuses_cache: bool

@@ -7,11 +7,10 @@ import hashlib
 import math
 from collections.abc import Iterable, Sequence
 from statistics import fmean
-from typing import Any
 
 from nobleflow.protocol.generation import ModelProbe
 from nobleflow.worker.llama_client import LlamaClient, LlamaServerError, LoraAdapter
-from nobleflow.worker.llama_sampling import build_fixed_settings
+from nobleflow.worker.llama_sampling import build_greedy_settings
 
 _QUANTIZED_TOLERANCE, _FLOAT_TOLERANCE = 0.15, 0.05
 """Each is twice the largest distance of a correct server. With quantized weights, it rounds the activations too."""
@@ -54,7 +53,7 @@ async def export_probe(client: LlamaClient, adapters: Sequence[LoraAdapter], con
         for position, candidates in (await _score_positions(client, adapters, positions)).items()
         for token_id, score in list(candidates.items())[:_SCORES_PER_POSITION]
     ]
-    stop_token_ids = await client.list_stop_tokens(_build_settings(adapters))
+    stop_token_ids = await client.list_stop_tokens(build_greedy_settings(adapters))
     metadata = await client.get_model_metadata()
     tolerance = _QUANTIZED_TOLERANCE if metadata.size < 2 * metadata.n_params else _FLOAT_TOLERANCE
     return ModelProbe(tuple(stop_token_ids), tuple(scores), tolerance)
@@ -71,7 +70,7 @@ async def measure_distance(client: LlamaClient, adapters: Sequence[LoraAdapter],
 
 async def find_probe_difference(client: LlamaClient, adapters: Sequence[LoraAdapter], probe: ModelProbe) -> str | None:
     """This overwrites the cache of the server's first slot."""
-    if (stop_token_ids := await client.list_stop_tokens(_build_settings(adapters))) != list(probe.stop_token_ids):
+    if (stop_token_ids := await client.list_stop_tokens(build_greedy_settings(adapters))) != list(probe.stop_token_ids):
         return f"it ends answers at {stop_token_ids=}, not {list(probe.stop_token_ids)}"
     if (distance := await measure_distance(client, adapters, probe)) > probe.tolerance:
         return f"its log probabilities differ by {distance=:.3f}, which exceeds tolerance={probe.tolerance}"
@@ -82,7 +81,7 @@ async def _score_positions(
     client: LlamaClient, adapters: Sequence[LoraAdapter], positions: Iterable[int]
 ) -> dict[int, dict[int, float]]:
     """Each prompt extends the cache, because a model with recurrent layers cannot step back."""
-    token_ids, settings = await client.tokenize(build_probe_text()), _build_settings(adapters)
+    token_ids, settings = await client.tokenize(build_probe_text()), build_greedy_settings(adapters)
     candidates: dict[int, dict[int, float]] = {}
     for position in sorted(positions):
         if not 0 < position <= len(token_ids):
@@ -90,7 +89,3 @@ async def _score_positions(
         context = token_ids[:position]
         candidates[position] = await client.score_tokens(context, _CANDIDATE_COUNT, settings, bool(candidates))
     return candidates
-
-
-def _build_settings(adapters: Sequence[LoraAdapter]) -> dict[str, Any]:
-    return build_fixed_settings(adapters) | {"samplers": ["temperature"], "temperature": 0, "ignore_eos": False}

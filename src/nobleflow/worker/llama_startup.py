@@ -1,14 +1,17 @@
 """Examines a llama-server, and creates the generator for it."""
 
+import asyncio
 import time
 from collections.abc import Callable
 from random import Random
 
-from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work
+from nobleflow.protocol.generation import JSON_OBJECT, GenerationRequest, compute_prefill_work
 from nobleflow.protocol.worker import MAX_SLOTS
+from nobleflow.worker.grammar import create_tokenizer
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.llama import LlamaGenerator
 from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError, ServerProperties
+from nobleflow.worker.llama_model import list_tokens
 from nobleflow.worker.llama_sampling import ServerSampler
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
 from nobleflow.worker.status import Event, SlotsLimited
@@ -34,6 +37,7 @@ async def create_llama_generator(
     if slot_count and slot_count > properties.total_slots:
         raise LlamaServerError(f"--slots {slot_count} exceeds llama-server's total_slots={properties.total_slots}")
 
+    tokenizer = await asyncio.to_thread(create_tokenizer, *await list_tokens(client))
     token_count = min(CALIBRATION_TOKENS, properties.context_tokens // 2)
     context = Random(0).choices(range(100, 250), k=token_count)
     await sampler.sample_tokens(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.
@@ -61,8 +65,9 @@ async def create_llama_generator(
         compute_prefill_work(token_count) / prefill_seconds[token_count],
         1 / decode_seconds,
         predictor.get_max_chunk_tokens(),
+        capabilities=(JSON_OBJECT,),
     )
-    return LlamaGenerator(client, sampler, profile, predictor, properties.context_tokens)
+    return LlamaGenerator(client, sampler, tokenizer, profile, predictor, properties.context_tokens)
 
 
 async def _time_prefill(sampler: ServerSampler, context: list[int]) -> float:

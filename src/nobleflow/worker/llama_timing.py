@@ -24,13 +24,13 @@ class Step(NamedTuple):
     decoding_job_count: int
     chunk: range
     """The positions of the prefill chunk; empty if there is none."""
-    has_seeded_job: bool = False
-    """Such a job needs one call for each token. The others keep its pace, so that the server batches their calls."""
+    has_single_token_job: bool = False
+    """A seeded or masked job needs one call for each token. The others keep its pace, to be batched with it."""
 
     @property
     def token_count(self) -> int:
         """The tokens of each decoding job."""
-        return 1 if self.chunk or self.has_seeded_job else STEP_TOKENS
+        return 1 if self.chunk or self.has_single_token_job else STEP_TOKENS
 
     @property
     def kind(self) -> tuple[int, int, bool, bool]:

@@ -45,8 +45,8 @@ def write_gguf_file(path, metadata, tensors):
     return path
 
 
-def write_model(path, *, seed=0, metadata=None):
-    """The tokens are three control tokens, the 256 bytes and `ab`. It writes lowercase letters and END_OF_TEXT."""
+def write_model(path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnopqrstuvwxyz"):
+    """The tokens are three control tokens, the 256 bytes and `ab`. It writes `written_bytes` and END_OF_TEXT."""
     printable_bytes = [*range(33, 127), *range(161, 173), *range(174, 256)]
     other_bytes = [byte for byte in range(256) if byte not in printable_bytes]
     byte_tokens = [chr(byte if byte in printable_bytes else 256 + other_bytes.index(byte)) for byte in range(256)]
@@ -71,7 +71,7 @@ def write_model(path, *, seed=0, metadata=None):
         **(metadata or {}),
     }
     generator = np.random.default_rng(seed)
-    written_ids = [END_OF_TEXT, *range(get_token_id("a"), get_token_id("z") + 1)]
+    written_ids = [END_OF_TEXT, *(get_token_id(chr(byte)) for byte in written_bytes)]
     embeddings, output_weights = generator.normal(0, 1, (len(tokens), WIDTH)), np.zeros((len(tokens), WIDTH))
     output_weights[written_ids] = generator.normal(0, 0.2, (len(written_ids), WIDTH))
     # The first component is large in every token, and so adds a constant to the logits of the written ids.

@@ -32,6 +32,8 @@ class StreamRequest:
     """Whether the request has the retry count header of OpenAI's SDKs."""
     numbers_attempts: bool = False
     """As our clients do."""
+    is_json: bool = False
+    """Only for the chat API. Simulated workers write words all the same."""
 
     @property
     def has_key(self):
@@ -83,6 +85,8 @@ class StreamRequest:
             return body | prompt | {"max_tokens": self.max_tokens, "background": self.is_background}
         body["stream"] = self.is_streaming
         if self.api == "chat":
+            if self.is_json:
+                body["response_format"] = {"type": "json_object"}
             options = {"include_usage": True} if self.is_streaming else None
             return body | {"messages": messages, "max_tokens": self.max_tokens, "stream_options": options}
         return body | {"input": messages, "max_output_tokens": self.max_tokens, "background": self.is_background}

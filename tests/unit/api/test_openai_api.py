@@ -125,7 +125,8 @@ async def test_stop_string_is_trimmed_and_a_partial_one_is_kept(
         ("chat/completions", {"tools": [{"type": "function", "function": {"name": "f"}}]}),
         ("chat/completions", {"tool_choice": {"type": "function"}}),
         ("chat/completions", {"functions": [{"name": "f"}]}),
-        ("chat/completions", {"response_format": {"type": "json_object"}}),
+        ("chat/completions", {"response_format": {"type": "json_schema"}}),
+        ("chat/completions", {"response_format": {"type": "json_object"}, "ignore_eos": True}),
         ("chat/completions", {"logprobs": True}),
         ("chat/completions", {"logit_bias": {"5": 10}}),
         ("chat/completions", {"audio": {}}),
@@ -145,6 +146,18 @@ async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, field
     error, name = (await response.json())["error"], next(iter(fields))
     assert name in error["message"] and error["param"].startswith(name) and error["type"] == "invalid_request_error"
     assert api.stream_service.streams == []
+
+
+@pytest.mark.parametrize(("format_type", "expected_format"), [("text", None), ("json_object", "json_object")])
+async def test_json_format_reaches_the_worker_and_needs_a_capability(api, sdk, format_type, expected_format):
+    api.stream_service.set_answer("{}")
+    for create_answer, fields in (
+        (sdk.chat.completions.create, REQUEST | {"response_format": {"type": format_type}}),
+        (sdk.responses.create, RESPONSE_REQUEST | {"text": {"format": {"type": format_type}}}),
+    ):
+        await create_answer(**fields)
+        assert get_generation_request(api).output_format == expected_format
+        assert api.stream_service.streams[-1].request.required_capability == (expected_format or "")
 
 
 async def test_prompt_that_the_worker_cannot_use_raises(api: Api, sdk: openai.AsyncOpenAI) -> None:

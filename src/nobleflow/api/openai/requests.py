@@ -10,7 +10,7 @@ from msgspec import Meta, Raw, Struct
 
 from nobleflow.api.validation import GenerationOptions, TokenLimit
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.generation import ChatMessage, ModelConfig
+from nobleflow.protocol.generation import JSON_OBJECT, ChatMessage, ModelConfig
 
 Metadata = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_length=512)]], Meta(max_length=16)
@@ -18,7 +18,6 @@ Metadata = Annotated[
 Role = Literal["system", "developer", "user", "assistant"]
 
 _NOT_CONTINUABLE = "a replacement worker could not continue it exactly"
-_NOT_TEXT = "its type must be text, because a replacement worker could not continue another format exactly"
 _LOGPROBS_INCLUDE = "message.output_text.logprobs"
 
 _decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
@@ -82,6 +81,9 @@ class OutputFormat(Struct):
     type: str
 
 
+_JSON_FORMAT = OutputFormat(JSON_OBJECT)
+
+
 class TextOptions(Struct):
     format: OutputFormat | None = None
 
@@ -112,6 +114,18 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     def validate_features(self) -> None:
         _refuse_if(self.tool_choice not in (None, "none", "auto"), "tool_choice", _NOT_CONTINUABLE)
         _refuse_if(bool(self.top_logprobs), "top_logprobs", "workers do not report probabilities")
+
+    def get_output_format(self) -> OutputFormat | None:
+        raise NotImplementedError
+
+    @property
+    def is_json(self) -> bool:
+        return self.get_output_format() == _JSON_FORMAT
+
+    def _validate_format(self, parameter: str) -> None:
+        if (output_format := self.get_output_format()) and output_format.type != "text":
+            _refuse_if(not self.is_json, parameter, "its type must be text or json_object")
+            _refuse_if(self.ignore_eos, parameter, "the answer ends with the object, which ignore_eos forbids")
 
     def list_tool_parameters(self) -> list[str]:
         """Return the parameters that offer the model optional tools."""
@@ -145,7 +159,7 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
     def validate_features(self) -> None:
         super().validate_features()
         _refuse_if(self.n not in (None, 1), "n", "a stream holds one answer, so send one request for each")
-        _refuse_if(_is_guided(self.response_format), "response_format", _NOT_TEXT)
+        self._validate_format("response_format")
         _refuse_if(bool(self.logit_bias), "logit_bias", "workers do not apply it")
         _refuse_if(bool(self.logprobs), "logprobs", "workers do not report probabilities")
 
@@ -153,6 +167,9 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
         return super().list_tool_parameters() + (
             ["functions"] if self.functions and self.function_call != "none" else []
         )
+
+    def get_output_format(self) -> OutputFormat | None:
+        return self.response_format
 
     def list_messages(self) -> list[ChatMessage]:
         return [message.to_chat_message() for message in self.messages]
@@ -175,9 +192,11 @@ class ResponseBody(OpenAiBody, kw_only=True):
 
     def validate_features(self) -> None:
         super().validate_features()
-        is_guided = self.text is not None and _is_guided(self.text.format)
-        _refuse_if(is_guided, "text.format", _NOT_TEXT)
+        self._validate_format("text.format")
         _refuse_if(_LOGPROBS_INCLUDE in (self.include or ()), "include", "workers do not report probabilities")
+
+    def get_output_format(self) -> OutputFormat | None:
+        return self.text.format if self.text else None
 
 
 BodyT = TypeVar("BodyT", bound=OpenAiBody)
@@ -198,10 +217,6 @@ class OpenAiBodyDecoder(Generic[BodyT]):
 def join_texts(texts: Iterable[str]) -> str:
     """Join the parts of one message as llama-server does: with a newline after each, from the first that has text."""
     return "\n".join(itertools.dropwhile(operator.not_, texts))
-
-
-def _is_guided(output_format: OutputFormat | None) -> bool:
-    return output_format is not None and output_format.type != "text"
 
 
 def _refuse_if(is_requested: bool, parameter: str, reason: str) -> None:

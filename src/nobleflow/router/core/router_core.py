@@ -423,7 +423,8 @@ class RouterCore:
     def get_load(self) -> ProcessLoad:
         """For operators, who know a pool by the name of its model."""
         load = self._build_load()
-        return replace(load, pools={self._registry.pools[key].model.name: pool for key, pool in load.pools.items()})
+        pools = {pool.model.name: load.pools[key] for key, pool in self._registry.pools.items() if key in load.pools}
+        return replace(load, pools=pools)
 
     def _build_load(self) -> ProcessLoad:
         now = self._clock.monotonic()
@@ -432,7 +433,7 @@ class RouterCore:
             is_serving=self._can_advance_streams() and not (is_draining or self._is_secret_missing),
             accepts_segments=self.journal.is_storage_healthy() and not is_draining,
             stream_count=len(self._streams) - self.metrics.pending_settlement_count,
-            pools={} if is_draining else {name: pool.get_load(now) for name, pool in self._registry.pools.items()},
+            pools={} if is_draining else self._registry.directory.get_local_loads(now),
             is_draining=is_draining,
         )
 

@@ -35,7 +35,7 @@ class WarmStandby:
 
     def count_unprotected_tokens(self, pool_key: str, now: float) -> float:
         """Return 0 unless the stream could use a standby of `pool_key` now. A priority stream counts as infinite."""
-        if self.job or not self._primary or now < self._retry_at or pool_key != self._candidates.pool_key:
+        if self.job or not self._primary or now < self._retry_at or not self._candidates.pool_key.startswith(pool_key):
             return 0
         if self._candidates.attempts.harmed_worker_ids or self._stream.max_tokens == 1:  # One token cannot stall.
             return 0
@@ -45,7 +45,7 @@ class WarmStandby:
         """The first attempt does not wait for `start_standbys`, so that the standby prefills beside the primary."""
         if self._is_new:
             self._is_new, pool_key = False, self._candidates.pool_key
-            pool = self._context.directory.local_pools.get(pool_key)
+            pool = self._context.directory.find_parent_pool(pool_key)
             min_token_count = 1 if self._stream.request.is_priority else pool and pool.min_standby_tokens
             if min_token_count and min_token_count <= self.count_unprotected_tokens(pool_key, now):
                 self.acquire_slot(now)

@@ -72,7 +72,7 @@ class SlotAcquirer:
         Any other may end during this call.
         """
         previous = self.cancel_acquisition(request.receipt)
-        policy, pool = POLICIES[request.priority], self._directory.local_pools.get(request.pool_key)
+        policy, pool = POLICIES[request.priority], self._directory.find_local_pool(request.pool_key)
         acquisition = _Acquisition(request, policy, seeker, handle_denials, now)
         if previous:
             acquisition.started_at, acquisition.denials = previous.started_at, previous.denials
@@ -89,7 +89,7 @@ class SlotAcquirer:
 
     def cancel_acquisition(self, receipt: str) -> _Acquisition | None:
         acquisition = self.acquisitions.pop(receipt, None)
-        if acquisition and (pool := self._directory.local_pools.get(acquisition.request.pool_key)):
+        if acquisition and (pool := self._directory.find_local_pool(acquisition.request.pool_key)):
             pool.remove_demand(receipt)
         return acquisition
 

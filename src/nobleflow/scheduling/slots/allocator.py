@@ -1,6 +1,6 @@
 """Decides who gets a slot of this process's workers. It is the only authority on them, so none is promised twice."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from math import inf
 from random import Random
 
@@ -13,6 +13,7 @@ from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Denial, OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.policy import placement
 from nobleflow.scheduling.policy.priorities import POLICIES
+from nobleflow.scheduling.slots.capable_pool import CapablePool
 from nobleflow.scheduling.slots.directory import PoolDirectory, iterate_loads
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.scheduling.workers.job import Job
@@ -57,12 +58,19 @@ class SlotAllocator:
         is_starved: bool = False,
     ) -> OfferSlot:
         """Hold a slot for the stream, or return an offer without a worker. `is_starved`: no other pool had one."""
-        pool, max_seconds = self._directory.local_pools.get(request.pool_key), request.max_first_token_seconds
+        pool, max_seconds = self._directory.find_local_pool(request.pool_key), request.max_first_token_seconds
         if pool is None or self.is_draining:
             return OfferSlot(request.receipt, request.priority)
+        if isinstance(pool, CapablePool):
+            if not pool.workers or pool.is_reserved(request.priority):
+                return OfferSlot(request.receipt, request.priority, denial="full")
+            request, pool = _exclude_workers(request, pool.other_worker_ids), pool.parent
+        for capable_pool in pool.capable_pools.values():
+            if capable_pool.is_reserved(request.priority):
+                request = _exclude_workers(request, capable_pool.workers)
         limits_admission = POLICIES[request.priority].limits_admission
         if not limits_admission and (reserved_ids := pool.list_reserved_worker_ids(now)):
-            request = replace(request, excluded_worker_ids=(*request.excluded_worker_ids, *reserved_ids))
+            request = _exclude_workers(request, reserved_ids)
         slot = self._select_slot(pool, request, now, may_preempt=may_preempt and max_seconds is None)
         if request.is_stalling and leader_id == self._local_id and (is_starved or not isinstance(slot, str)):
             slot = _find_first_prefill(pool, request, slot, now) or slot
@@ -106,10 +114,18 @@ class SlotAllocator:
             self._next_review_at = now + _REVIEW_SECONDS
             for key, pool in directory.local_pools.items():
                 pool.set_preceding_slot_count(directory.count_preceding_slots(key, self._local_id))
+                for capable_pool in pool.capable_pools.values():
+                    if capable_pool.workers:
+                        slot_count = directory.count_preceding_slots(capable_pool.key, self._local_id)
+                        capable_pool.set_preceding_slot_count(slot_count)
                 pool.predict_gap_rates(now)
         for key, pool in directory.local_pools.items():
             loads_with_slots = iterate_loads(directory.list_peers_with_slots(key), key)
-            pool.check_fleet(directory.sum_peer_loads(key), directory.get_neighbor_loads(key), loads_with_slots, now)
+            others = directory.sum_peer_loads(key)
+            pool.check_fleet(others, directory.get_neighbor_loads(key), loads_with_slots, now)
+            for capable_pool in pool.capable_pools.values():
+                if capable_pool.is_advertised:
+                    capable_pool.check_fleet(directory.sum_peer_loads(capable_pool.key), others.worker_count)
             for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)
@@ -186,6 +202,10 @@ class SlotAllocator:
         return (
             worker if is_cache_free and is_quick and worker.free_slot_count and is_eligible(worker, request) else None
         )
+
+
+def _exclude_workers(request: RequestSlot, worker_ids: Iterable[str]) -> RequestSlot:
+    return replace(request, excluded_worker_ids=(*request.excluded_worker_ids, *worker_ids))
 
 
 def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:

@@ -6,6 +6,7 @@ from nobleflow.cluster.interface import MembershipView, Peer
 from nobleflow.cluster.pool_load import PoolLoad, build_pool_key, is_digest_of_subset
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import NewStream
+from nobleflow.scheduling.slots.capable_pool import CapablePool
 from nobleflow.scheduling.slots.pool import WorkerPool
 
 
@@ -20,7 +21,24 @@ class PoolDirectory:
         if request.fingerprint_digest:
             return key
         keys = [*self.local_pools, *(key for peer in self._membership.list_neighbors() for key in peer.load.pools)]
-        return next((full_key for full_key in keys if full_key.startswith(key)), key)
+        return min((full_key for full_key in keys if full_key.startswith(key)), key=len, default=key)
+
+    def find_local_pool(self, pool_key: str) -> WorkerPool | CapablePool | None:
+        if pool := self.local_pools.get(pool_key):
+            return pool
+        pools = (pool for parent in self.local_pools.values() for pool in parent.capable_pools.values())
+        return next((pool for pool in pools if pool.key == pool_key), None)
+
+    def find_parent_pool(self, pool_key: str) -> WorkerPool | None:
+        pool = self.find_local_pool(pool_key)
+        return pool.parent if isinstance(pool, CapablePool) else pool
+
+    def get_local_loads(self, now: float) -> dict[str, PoolLoad]:
+        loads = {}
+        for key, parent in self.local_pools.items():
+            loads[key] = load = parent.get_load(now)
+            loads |= {pool.key: pool.get_load(load) for pool in parent.capable_pools.values() if pool.is_advertised}
+        return loads
 
     def get_neighbor_loads(self, pool_key: str) -> dict[ProcessId, PoolLoad]:
         return read_loads(self._membership.list_neighbors(), pool_key)
@@ -40,7 +58,7 @@ class PoolDirectory:
         return self._membership.sum_peer_loads(pool_key)
 
     def count_workers(self, pool_key: str) -> int:
-        pool = self.local_pools.get(pool_key)
+        pool = self.find_local_pool(pool_key)
         return (len(pool.workers) if pool else 0) + self.sum_peer_loads(pool_key).worker_count
 
     def count_model_workers(self, model: str) -> int:
@@ -49,16 +67,17 @@ class PoolDirectory:
 
     def count_used_slots(self, pool_key: str) -> int:
         """Count those of the whole cluster. Each becomes free when its stream ends."""
-        pool = self.local_pools.get(pool_key)
+        pool = self.find_local_pool(pool_key)
         return (pool.used_slot_count if pool else 0) + self.sum_peer_loads(pool_key).used_slot_count
 
     def has_used_slot(self, pool_key: str, excluded_worker_ids: Sequence[str]) -> bool:
         """Leave out the pools that have no available worker beside those of `excluded_worker_ids`."""
-        slot_count, local_pool = self.count_used_slots(pool_key), self.local_pools.get(pool_key)
+        slot_count, local_pool = self.count_used_slots(pool_key), self.find_local_pool(pool_key)
         unavailable_count = self.sum_peer_loads(pool_key).unavailable_worker_count
         unavailable_count += local_pool.unavailable_worker_count if local_pool else 0
         if slot_count and self.count_workers(pool_key) - unavailable_count <= len(excluded_worker_ids):
-            pools: list[PoolLoad | WorkerPool] = [*read_loads(self.list_serving_peers(pool_key), pool_key).values()]
+            pools: list[PoolLoad | WorkerPool | CapablePool]
+            pools = [*read_loads(self.list_serving_peers(pool_key), pool_key).values()]
             if local_pool:
                 pools.append(local_pool)
             for pool in pools:
@@ -67,11 +86,11 @@ class PoolDirectory:
         return slot_count > 0
 
     def is_losing_workers(self, pool_key: str) -> bool:
-        pool = self.local_pools.get(pool_key)
+        pool = self.find_parent_pool(pool_key)
         return pool is not None and pool.is_losing_workers
 
     def compute_burst_factor(self, pool_key: str, now: float) -> float:
-        pool = self.local_pools.get(pool_key)
+        pool = self.find_parent_pool(pool_key)
         return pool.compute_burst_factor(now) if pool else 1.0
 
 

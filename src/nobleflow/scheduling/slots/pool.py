@@ -14,7 +14,7 @@ from nobleflow.dataplane.kernels import Integers
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.reviews import MIN_SLOW_STEP_SECONDS
 from nobleflow.dataplane.tables import INDEX_MASK, Table
-from nobleflow.protocol.generation import ModelConfig, compute_prefill_work
+from nobleflow.protocol.generation import CAPABILITIES, ModelConfig, compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Denial, Priority, RequestSlot
@@ -29,6 +29,7 @@ from nobleflow.scheduling.policy.standbys import (
     compute_delay_budget,
     compute_standby_thresholds,
 )
+from nobleflow.scheduling.slots.capable_pool import CapablePool
 from nobleflow.scheduling.slots.fair_share import WalletShares
 from nobleflow.scheduling.slots.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS
@@ -65,6 +66,7 @@ class WorkerPool:
         self.model = model
         self.workers: list[WorkerState] = []
         """Fastest prefill first, as of the last ranking."""
+        self.capable_pools = {name: CapablePool(self, name, config.headroom_share) for name in CAPABILITIES}
         self.snapshot = PoolSnapshot()
         self.slow_step_seconds, self._median_step_seconds = inf, 0.0
         self.slot_count = self.free_slot_count = self.standby_count = self.overflow_worker_count = 0
@@ -104,6 +106,8 @@ class WorkerPool:
 
     def add_worker(self, worker: WorkerState, now: float) -> None:
         self.workers.append(worker)
+        for pool in self.capable_pools.values():
+            pool.add_worker(worker)
         self._first_join_at, self._last_join_at, self._row_indexes = min(self._first_join_at, now), now, None
         worker.estimates.rank_decode_speed(self._median_step_seconds)
         self._count_slots(worker, 1)
@@ -113,6 +117,8 @@ class WorkerPool:
 
     def remove_worker(self, worker: WorkerState) -> None:
         self.workers.remove(worker)
+        for pool in self.capable_pools.values():
+            pool.remove_worker(worker)
         self._row_indexes = None
         self._count_slots(worker, -1)
 
@@ -133,6 +139,8 @@ class WorkerPool:
     def _count_slots(self, worker: WorkerState, sign: int) -> None:
         self.slot_count += sign * worker.slot_count
         self.free_slot_count += sign * worker.free_slot_count
+        for name in worker.capabilities:
+            self.capable_pools[name].add_free_slots(sign * worker.free_slot_count)
         self.overflow_worker_count += sign * worker.has_overflow_slot
         self.extra_worker_count += sign * (worker.extra_token_count > 0)
         self._standby_slot_count += sign * worker.standby_slot_count

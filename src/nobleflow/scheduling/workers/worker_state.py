@@ -7,7 +7,7 @@ from nobleflow.cluster.pool_load import hash_worker_id
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.prefills import predict_chunk_seconds, predict_full_chunk_seconds
 from nobleflow.dataplane.tables import INDEX_MASK, RowField
-from nobleflow.protocol.generation import compute_prefill_work
+from nobleflow.protocol.generation import CAPABILITIES, compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.messages import Condition
 from nobleflow.scheduling.trust.history import WorkerHistory
@@ -39,6 +39,7 @@ class WorkerState:
         self.history, row.recent_job_count = history, history.recent_job_count
         self.max_slots = max_slots
         """Of its credential."""
+        self.capabilities = [name for name in CAPABILITIES if name in hello.capabilities]
         self.connected_at = now
         self.connection_number = hello.connection_number
         self._declared_slot_counts = hello.slot_count, hello.standby_slot_count

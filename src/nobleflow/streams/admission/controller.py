@@ -14,6 +14,7 @@ from enum import Enum, auto
 from functools import partial
 
 from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, RequestError
+from nobleflow.protocol.generation import CAPABILITIES_CLUSTER_VERSION
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import KeyPolicy, NewStream
 from nobleflow.scheduling.expiring_set import ExpiringSet
@@ -189,7 +190,9 @@ class Admission:
         now = self._context.clock.monotonic()
         quota, unpaid_work = self._context.prompt_quota, self._context.unpaid_work
         error = self._check_process() or quota.check_request(request) or unpaid_work.check_request(request)
-        if error := error or self._context.handoffs.penalties.crash_limiter.check_request(request, now):
+        if (error := error or self._context.handoffs.penalties.crash_limiter.check_request(request, now)) or (
+            request.required_capability and (error := self._check_capability(request))
+        ):
             self._refuse_new_request(request, reader, error)
         elif self._holds.is_denial_certain(request, now):
             self._refuse_new_request(request, reader, _describe_denial(request.model))
@@ -198,6 +201,15 @@ class Admission:
             self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, has_waited)
             self._window_claims.add(intent.receipt, now)
             self._holds.start_hold(intent.receipt, request, now)
+
+    def _check_capability(self, request: NewStream) -> RequestError | None:
+        capability, model, directory = request.required_capability, request.model, self._context.handoffs.directory
+        if self._context.cluster_version.value < CAPABILITIES_CLUSTER_VERSION:
+            return RequestError("invalid", f"{capability} is not supported until `nobleflow upgrade finalize` has run")
+        if not directory.count_workers(directory.find_pool_key(request)):
+            message = f"no connected worker of {model=} has {capability=}; it needs a real model and release 0.6.0"
+            return RequestError("overloaded", message)
+        return None
 
     def handle_denial(self, receipt: str) -> None:
         pending = self.pending_requests[receipt]

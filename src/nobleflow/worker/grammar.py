@@ -1,0 +1,81 @@
+"""Which tokens may follow an answer that must be JSON. See journal/json-output.md.
+
+The result depends only on the answer's token ids, so a replacement worker continues wherever the answer was cut.
+"""
+
+import re
+from collections.abc import Collection, Sequence
+
+from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
+
+_JSON_OBJECT_GRAMMAR = """%llguidance {"no_forcing": true}
+start: %json {"type": "object", "x-guidance":
+    {"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "}}
+"""
+"""Without forcing, a mask needs no tokenizer. With free whitespace, a model could write it until `max_tokens`."""
+_NONZERO_BYTE = re.compile(rb"[^\0]")
+
+
+class InvalidPrefixError(Exception):
+    """The grammar does not allow the answer so far."""
+
+
+class TokenMask:
+    def __init__(self, bits: int, vocabulary_size: int) -> None:
+        self._all_bits = (1 << vocabulary_size) - 1
+        self._bits = bits & self._all_bits
+        self.allowed_count = self._bits.bit_count()
+        self.denied_count = vocabulary_size - self.allowed_count
+
+    def allows_token(self, token_id: int) -> bool:
+        return bool(self._bits >> token_id & 1)
+
+    def list_allowed_tokens(self) -> list[int]:
+        return _list_set_bits(self._bits)
+
+    def list_denied_tokens(self) -> list[int]:
+        return _list_set_bits(self._bits ^ self._all_bits)
+
+
+def _list_set_bits(bits: int) -> list[int]:
+    data = bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+    indexes = (match.start() for match in _NONZERO_BYTE.finditer(data))
+    return [8 * index + bit for index in indexes for bit in range(8) if data[index] >> bit & 1]
+
+
+class _Vocabulary:
+    """The attributes that llguidance reads."""
+
+    bos_token_id = None
+
+    def __init__(self, tokens: list[bytes], eos_token_id: int) -> None:
+        self.tokens, self.eos_token_id = tokens, eos_token_id
+
+    def __call__(self, text: bytes) -> list[int]:
+        return []
+
+
+def create_tokenizer(tokens: Sequence[bytes], control_token_ids: Collection[int]) -> LLTokenizer:
+    """llguidance treats a token that begins with the byte 255 as special, and the grammar allows none of those."""
+    spellings = [*tokens, b"\xff<end>"]
+    for token_id in control_token_ids:
+        spellings[token_id] = b"\xff<[%d]>" % token_id
+    return LLTokenizer(TokenizerWrapper(_Vocabulary(spellings, len(tokens))))
+
+
+class JsonObjectMatcher:
+    def __init__(self, tokenizer: LLTokenizer) -> None:
+        self._tokenizer = tokenizer
+        self._matcher = LLMatcher(tokenizer, _JSON_OBJECT_GRAMMAR, log_level=0)
+        self._token_ids: list[int] = []
+
+    def compute_mask(self, answer_token_ids: list[int]) -> TokenMask:
+        """The mask is empty if the object is complete. Extending the previous call's answer costs only the new ids."""
+        if answer_token_ids[: len(self._token_ids)] != self._token_ids:
+            self._matcher, self._token_ids = LLMatcher(self._tokenizer, _JSON_OBJECT_GRAMMAR, log_level=0), []
+        self._matcher.consume_tokens(answer_token_ids[len(self._token_ids) :])
+        self._token_ids = answer_token_ids
+        bits = int.from_bytes(self._matcher.compute_bitmask(), "little")
+        if self._matcher.is_error():  # Its message would quote the answer.
+            raise InvalidPrefixError(f"an answer of {len(answer_token_ids)} tokens is not the start of a JSON object")
+        return TokenMask(bits, self._tokenizer.vocab_size - 1)
