@@ -299,6 +299,7 @@ FINISH_REASONS: tuple[FinishReason | None, ...] = (None, "stop", "length")
 """By finish code."""
 
 _MAX_SHORT_REQUEST_BYTES = 16 << 10
+_TOKEN_IDS_KEY = msgspec.msgpack.encode("prompt_token_ids")
 _WORD_BOUNDARY = re.compile(r"[ \t\r\n]|[\u3041-\u3096\u4e00-\u9fa5][\u3001\u3002\uff0c]")
 """Whitespace, or a comma or full stop after a Chinese or Japanese letter. `bloom` splits at no other such mark."""
 _PHRASE_BOUNDARY = re.compile(r"[\t-\r!-@\[-`{-~\u060c\u06d4\u0964\u3001\u3002\uff0c]|  ")
@@ -323,10 +324,17 @@ def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
     return _encode_report(frame) if type(frame) is Report else _encode_msgpack(frame)
 
 
+def has_token_id_prompt(encoded_request: bytes | msgspec.Raw) -> bool:
+    """Look only at the first key of a router's encoding. To skip the ids, a decoder would have to read each."""
+    return memoryview(encoded_request)[1 : 1 + len(_TOKEN_IDS_KEY)] == _TOKEN_IDS_KEY
+
+
 def is_long_request(encoded_request: bytes | msgspec.Raw) -> bool:
     """Whether the request or one of its words is so long that it may overflow a tokenizer's stack."""
     if not _BLOCK_LENGTH < len(encoded_request) <= _MAX_SHORT_REQUEST_BYTES:
         return len(encoded_request) > _MAX_SHORT_REQUEST_BYTES
+    if has_token_id_prompt(encoded_request):
+        return False
     try:
         text = "".join(message.content for message in _decode_messages(encoded_request).messages or ())
     except (msgspec.DecodeError, UnicodeDecodeError):

@@ -108,6 +108,8 @@ class PrepareJob(JobMessage, tag="s_prepare"):
     generation_request: bytes
     max_tokens: int
     prefix_token_ids: list[int]
+    is_long: bool | None = None
+    """The result of `is_long_request`. A router of release 0.5.0 leaves it None."""
 
 
 class ExtendJob(JobMessage, tag="s_extend"):

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.protocol.worker import is_long_request
+from nobleflow.protocol.worker import has_token_id_prompt, is_long_request
 
 
 def encode_request(text):
@@ -33,6 +33,13 @@ def test_ordinary_chat_needs_no_permit(line):
 
 def test_letters_with_only_single_spaces_need_a_permit():
     assert is_long_request(encode_request("aaaaa " * 300))
+
+
+@pytest.mark.parametrize("options", [{}, {"ignore_eos": True, "seed": 1, "temperature": 0.5}])
+def test_kind_of_prompt_is_recognized_by_the_first_key(options):
+    prompts = [{"prompt_token_ids": [1]}, {"messages": [ChatMessage("user", "prompt_token_ids")]}]
+    requests = [msgspec.msgpack.encode(GenerationRequest(**prompt, **options)) for prompt in prompts]
+    assert [has_token_id_prompt(msgspec.Raw(request)) for request in requests] == [True, False]
 
 
 def test_check_of_a_prompt_of_token_ids_allocates_no_list_of_them():

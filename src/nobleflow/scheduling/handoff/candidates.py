@@ -8,7 +8,6 @@ from typing import NamedTuple
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.worker import is_long_request
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
@@ -77,7 +76,7 @@ class Candidates:
         self._harm_report_deadlines: dict[str, float] = {}
         """By worker, for the stopped jobs that were prepared under the permit."""
         self._has_worker_failure = False
-        if not stream.assignments and is_long_request(stream.request.generation_request):
+        if not stream.assignments and stream.has_long_request:
             request_bytes = len(stream.request.generation_request)
             request = RequestPermit(stream.receipt, stream.request.wallet_id, self.pool_key, request_bytes, 1)
             self._permit = PromptPermit(context.permits, request)
@@ -107,7 +106,7 @@ class Candidates:
             permit.release_request({}, now, is_accepted=True)
             self._permit = None
         elif self.jobs:
-            worker_count = self._context.directory.count_workers(self.pool_key)
+            worker_count = self._context.directory.estimate_worker_count(self.pool_key)
             if permit.renew_request(worker_count, now) and permit.state == "waiting":
                 for job in self.jobs:
                     job.send_classify(Priority.HANDOFF)  # As `Prepare` would. An admission's slot can be preempted.

@@ -55,6 +55,9 @@ class ManagedStream(Protocol):
     def writer_handle(self) -> int: ...
 
     @property
+    def has_long_request(self) -> bool: ...
+
+    @property
     def next_offset(self) -> int:
         """The number of tokens that are committed or proposed."""
 
@@ -287,7 +290,8 @@ class JobProxy:
         download_seconds = (len(request) + 4 * stream.next_offset) / _MIN_DOWNLINK_BYTES_PER_SECOND
         preparation_seconds = download_seconds + compute_tokenization_timeout(len(request))
         self._preparation_deadline = now + preparation_seconds + _ACCEPT_SECONDS
-        self._send(PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, stream.read_token_ids(0)))
+        prefix, is_long = stream.read_token_ids(0), stream.has_long_request
+        self._send(PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, prefix, is_long))
 
     def send_extend(self, now: float, *, decodes: bool) -> None:
         """Bring the job's prefix up to date, and start or pause its early tokens."""

@@ -14,6 +14,8 @@ class PoolDirectory:
     def __init__(self, local_pools: Mapping[str, WorkerPool], membership: MembershipView) -> None:
         self.local_pools = local_pools
         self._membership = membership
+        self._peer_worker_counts: dict[str, int] = {}
+        """By local pool, as of the last `sum_peer_loads`."""
 
     def find_pool_key(self, request: NewStream) -> str:
         """A stream of an earlier journal format knows only the start of its model's version."""
@@ -55,7 +57,15 @@ class PoolDirectory:
         return sum(load.slot_count for _, load in iterate_loads(peers, pool_key))
 
     def sum_peer_loads(self, pool_key: str) -> PoolLoad:
-        return self._membership.sum_peer_loads(pool_key)
+        load = self._membership.sum_peer_loads(pool_key)
+        if pool_key in self.local_pools:
+            self._peer_worker_counts[pool_key] = load.worker_count
+        return load
+
+    def estimate_worker_count(self, pool_key: str) -> int:
+        """Like `count_workers`, but the other pools are as of their periodic review, which saves a pass over them."""
+        pool, peer_count = self.local_pools.get(pool_key), self._peer_worker_counts.get(pool_key)
+        return self.count_workers(pool_key) if pool is None or peer_count is None else len(pool.workers) + peer_count
 
     def count_workers(self, pool_key: str) -> int:
         pool = self.find_local_pool(pool_key)

@@ -5,6 +5,7 @@ import zlib
 import msgspec
 from msgspec import Raw, Struct
 
+from nobleflow.protocol.worker import has_token_id_prompt
 from nobleflow.scheduling.messages import RequestSlot
 
 MIN_AFFINITY_TOKENS = 256
@@ -25,6 +26,8 @@ _decode_conversation = msgspec.msgpack.Decoder(_Conversation).decode
 
 def compute_conversation_key(generation_request: bytes) -> int:
     """Hash what all turns of a conversation have in common: the messages up to the user's first. 0 is none."""
+    if has_token_id_prompt(generation_request):
+        return 0
     key = 0
     for message in _decode_conversation(generation_request).messages:
         key = zlib.crc32(message.content, key)

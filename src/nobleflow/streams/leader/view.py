@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from nobleflow.dataplane.tables import RowField
 from nobleflow.dataplane.writers import WriterRow
 from nobleflow.protocol.streams import Assignment
+from nobleflow.protocol.worker import is_long_request
 from nobleflow.streams.leader.context import RecordSink
 from nobleflow.streams.state import StreamState
 
@@ -12,7 +13,7 @@ from nobleflow.streams.state import StreamState
 class StreamView:
     """Implements ManagedStream. It is valid until the writer's row is released."""
 
-    __slots__ = ("_segment", "_state", "receipt", "request", "row")
+    __slots__ = ("_has_long_request", "_segment", "_state", "receipt", "request", "row")
 
     max_tokens = RowField[int]()
     next_offset = RowField[int]()
@@ -21,6 +22,7 @@ class StreamView:
     def __init__(self, segment: RecordSink, state: StreamState, row: WriterRow) -> None:
         self._segment = segment
         self._state = state
+        self._has_long_request: bool | None = None
         self.row = row
         self.receipt = state.opening.receipt
         self.request = state.opening.request
@@ -28,6 +30,13 @@ class StreamView:
     @property
     def writer_handle(self) -> int:
         return self.row.handle
+
+    @property
+    def has_long_request(self) -> bool:
+        """It is computed at the first use, which most streams of a takeover never have."""
+        if self._has_long_request is None:
+            self._has_long_request = is_long_request(self.request.generation_request)
+        return self._has_long_request
 
     @property
     def missed_heartbeat_at(self) -> float:
