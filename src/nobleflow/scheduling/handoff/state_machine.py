@@ -474,14 +474,16 @@ class Handoff:
                 primary.report_timeout("no_progress", now)
 
     def _needs_competitors(self, now: float) -> bool:
-        return self._is_token_late(now) or self._candidates.attempts.count_parallel_jobs() > 1
+        attempts = self._candidates.attempts
+        return self._is_token_late(now) or (attempts.awaits_progress and attempts.count_parallel_jobs() > 1)
 
     def _is_token_late(self, now: float) -> bool:
-        prefill_seconds = compute_prefill_work(self._stream.context_token_count) / _USUAL_PREFILL_TOKENS_PER_SECOND
         primary, progress_at = self._primary, self._get_progress_time()
+        if now - progress_at <= _PROGRESS_TIMEOUT_SECONDS:
+            return False
+        prefill_seconds = compute_prefill_work(self._stream.context_token_count) / _USUAL_PREFILL_TOKENS_PER_SECOND
         expected_at = max(now, primary.predicted_at) if primary and not primary.has_written else now
-        is_unusual = expected_at - progress_at > min(prefill_seconds, _MAX_USUAL_PREFILL_SECONDS)
-        return is_unusual and now - progress_at > _PROGRESS_TIMEOUT_SECONDS
+        return expected_at - progress_at > min(prefill_seconds, _MAX_USUAL_PREFILL_SECONDS)
 
     def _decodes_early(self, rule: Rule, now: float) -> bool:
         """After failures, early tokens are also the only proof that a candidate works."""
