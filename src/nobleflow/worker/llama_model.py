@@ -31,7 +31,8 @@ from nobleflow.worker.llama_client import (
 )
 from nobleflow.worker.llama_options import LORA_OPTION, list_model_options
 from nobleflow.worker.llama_process import ServerProcess, find_server_process
-from nobleflow.worker.llama_sampling import build_greedy_settings, get_default_options
+from nobleflow.worker.llama_sampling import get_default_options
+from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.llama_weights import TRUST_ADVICE, FileWatcher, WeightsVerifier
 
 _QUESTION = ChatMessage("user", " Why do tides turn? 🌊 東京")
@@ -211,17 +212,6 @@ async def detect_reasoning_format(client: LlamaClient, properties: ServerPropert
                 start += "" if is_open else _NEWLINES[message.reasoning_content.count("\n") :]
                 return ReasoningFormat(start, end + _NEWLINES[message.content.count("\n") :], is_open)
     return None
-
-
-async def list_tokens(client: LlamaClient) -> tuple[list[bytes], list[int]]:
-    """Return the bytes of each id, and the ids of the control tokens, with or without the server's --special."""
-    settings = build_greedy_settings([])
-    tokens = await client.list_token_bytes(settings)
-    special_token_ids: set[int] = set()
-    if all(tokens[token_id] for token_id in await client.list_stop_tokens(settings)):
-        # It has --special. This call takes seconds.
-        special_token_ids = await client.find_special_tokens([token.decode(errors="ignore") for token in tokens])
-    return tokens, [token_id for token_id, token in enumerate(tokens) if not token or token_id in special_token_ids]
 
 
 async def export_vocabulary(

@@ -11,9 +11,9 @@ from nobleflow.worker.grammar import create_tokenizer
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.llama import LlamaGenerator
 from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError, ServerProperties
-from nobleflow.worker.llama_model import list_tokens
 from nobleflow.worker.llama_sampling import ServerSampler
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
+from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.status import Event, SlotsLimited
 
 CALIBRATION_TOKENS = 192
