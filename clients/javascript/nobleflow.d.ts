@@ -12,6 +12,7 @@ export interface StreamRequest {
   seed?: number;
   frequency_penalty?: number;
   presence_penalty?: number;
+  service_tier?: string;
 }
 
 export interface Tokens {
@@ -29,6 +30,7 @@ export interface Done {
 export interface Stream extends AsyncIterable<Tokens> {
   readonly receipt: string | null;
   readonly resumeToken: string | null;
+  readonly serviceTier: "priority" | "default" | null;
   readonly nextOffset: number;
   readonly done: Done | null;
   readonly routerUrl: string;

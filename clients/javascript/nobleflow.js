@@ -128,6 +128,7 @@ export class NobleflowClient {
  */
 class Stream {
   resumeToken = null;
+  serviceTier = null;
   done = null;
   #failureCount = 0;
   // The connection of a move repeats the tokens that the previous one delivered while it was being opened.
@@ -257,6 +258,7 @@ class Stream {
       case "accepted":
         this.receipt = data.receipt;
         this.resumeToken = data.resume_token;
+        this.serviceTier = data.service_tier ?? null;
         this.#failover.recordProgress();
         this.#onAccept?.(this.receipt);
         return null;

@@ -90,6 +90,8 @@ def run_bench(
     contended_cpus = () if slow_cpus is None else _parse_cpu_range("slow_cpus", slow_cpus)
     with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
         faults = [fault for fault in run.workload.faults if fault.start_s < run.workload.duration_s]
+        if run.workload.clients.priority_share:
+            router_options.setdefault("priority_wallet_ids", "*")
         config = ClusterConfig(
             directory=run.history_directory / "cluster",
             router_count=routers,

@@ -45,6 +45,8 @@ class AsyncStream:
         self.receipt = receipt
         """Set once the stream is accepted."""
         self.resume_token: str | None = None
+        self.service_tier: str | None = None
+        """The tier that the stream got, once it is accepted, if the request named one."""
         self._received_count = next_offset
         self._done: Done | None = None
         self._failure_count = 0
@@ -229,6 +231,7 @@ class AsyncStream:
             case b"accepted":
                 accepted = decode(data, type=Accepted)
                 self.receipt, self.resume_token = accepted.receipt, accepted.resume_token
+                self.service_tier = accepted.service_tier
                 self._request_body = None
                 self._record_answer()
                 self._failover.record_progress()

@@ -35,6 +35,10 @@ class Stream(Iterator[Tokens]):
         return self._stream.receipt
 
     @property
+    def service_tier(self) -> str | None:
+        return self._stream.service_tier
+
+    @property
     def done(self) -> Done | None:
         return self._stream.done
 

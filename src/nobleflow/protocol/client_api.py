@@ -26,11 +26,14 @@ class StreamRequest(TypedDict, total=False):
     seed: int
     frequency_penalty: float
     presence_penalty: float
+    service_tier: str
 
 
 class Accepted(Struct):
     receipt: str
     resume_token: str
+    service_tier: str | None = None
+    """`priority` or `default`, if the request named a tier."""
 
 
 class Tokens(Struct):

@@ -78,6 +78,8 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """Allow connections without TLS outside loopback."""
     cors_origins: tuple[str, ...] = ()
     """Origins whose pages may call the API, or *."""
+    priority_wallet_ids: tuple[str, ...] = ()
+    """The wallets whose requests get the priority tier if they ask for it, or * for all."""
     max_request_bytes: PositiveCount = 2 << 20
     """The largest request body."""
     request_timeout_seconds: Duration = 10.0
@@ -126,6 +128,7 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
             )
         origins = (origin if origin in ("*", "null") else normalize_origin(origin) for origin in self.cors_origins)
         force_setattr(self, "cors_origins", tuple(origins))
+        self._validate_priority_wallets()
         self._validate_ports()
         self._validate_tls()
 
@@ -141,6 +144,15 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     def _build_public_url(self, scheme: str, port: int) -> str:
         suffix = "s" if self.public_tls_cert_file or self.tls_cert_file else ""
         return f"{scheme}{suffix}://{format_address(self.get_advertise_host(), port)}"
+
+    def _validate_priority_wallets(self) -> None:
+        for wallet_id in self.priority_wallet_ids:
+            if wallet_id != "*" and not IDENTIFIER_PATTERN.fullmatch(wallet_id):
+                raise ConfigError(
+                    f"{wallet_id=} in priority_wallet_ids must be * or match {IDENTIFIER_PATTERN.pattern}"
+                )
+        if self.priority_wallet_ids and self.warm_standbys == "never":
+            raise ConfigError("priority_wallet_ids must be empty with warm_standbys='never', which leaves no standby")
 
     def _validate_ports(self) -> None:
         ports = [self.port, self.worker_port, *range(self.peer_port, self.peer_port + self.processes)]

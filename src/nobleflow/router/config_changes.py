@@ -12,6 +12,7 @@ RELOADABLE_SETTINGS = (
     "models",
     "simulate",
     "cors_origins",
+    "priority_wallet_ids",
     "max_request_bytes",
     "request_timeout_seconds",
     "idle_timeout_seconds",
@@ -34,6 +35,7 @@ def describe_shared_settings(config: RouterConfig, vocabularies: Mapping[str, Vo
     """Return the JSON value of each setting that must be equal. Neither a list's order nor a file's path counts."""
     values: dict[str, object] = {name: getattr(config, name) for name in SHARED_LIMITS}
     values["cors_origins"] = sorted(set(config.cors_origins))
+    values["priority_wallet_ids"] = sorted(set(config.priority_wallet_ids))
     values["models"] = sorted(model.name for model in config.models)
     for model in config.models:
         fields = asdict(model) | {"vocabulary": vocabularies[model.name].digest.hex()}

@@ -173,6 +173,7 @@ class StreamState:
                 request.is_background,
                 request.stop,
                 request.attributes,
+                request.service_tier,
             )
         elif type(record) is Assign:
             assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"

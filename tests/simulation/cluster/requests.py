@@ -28,6 +28,7 @@ class StreamRequest:
     is_background: bool = False
     stop: tuple[str, ...] = ()
     idempotency_key: str | None = None
+    service_tier: str | None = None
     is_sdk: bool = False
     """Whether the request has the retry count header of OpenAI's SDKs."""
     numbers_attempts: bool = False
@@ -80,6 +81,8 @@ class StreamRequest:
         messages = [{"role": "user", "content": "word" * max(self.prompt_length - 4, 1)}]
         body = {"model": SIMULATED_MODEL.name, "seed": self.answer_length, "stop": self.stop or None}
         body["ignore_eos"] = self.ignores_eos
+        if self.service_tier:
+            body["service_tier"] = self.service_tier
         if self.api == "native":
             prompt = {"messages": messages} if self.has_messages else {"prompt_token_ids": [1] * self.prompt_length}
             return body | prompt | {"max_tokens": self.max_tokens, "background": self.is_background}

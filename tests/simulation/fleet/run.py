@@ -52,7 +52,7 @@ class FleetClient:
             generation_request=msgspec.msgpack.encode(prompt),
             prompt_token_estimate=plan.prompt_token_count,
             max_tokens=plan.max_tokens,
-            is_priority=plan.is_priority,
+            service_tier="priority" if plan.is_priority else None,
         )
         self.requested_at = self._events.now
         self._service = run.select_service()

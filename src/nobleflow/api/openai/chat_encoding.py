@@ -6,6 +6,7 @@ from nobleflow.api.openai.answers import describe_early_end
 from nobleflow.api.openai.errors import build_error_event
 from nobleflow.api.openai.reasoning import Answer, TokenSplitter
 from nobleflow.api.responses import KEEPALIVE, encode_json
+from nobleflow.api.service_tiers import describe_service_tier
 from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
@@ -103,7 +104,8 @@ def build_completion(info: StreamInfo, answer: Answer, end: StreamEnd) -> dict[s
 
 
 def _build_envelope(info: StreamInfo, object_type: str) -> dict[str, object]:
-    return {"id": info.receipt, "object": object_type, "created": info.created_at, "model": info.model}
+    envelope = {"id": info.receipt, "object": object_type, "created": info.created_at, "model": info.model}
+    return {**envelope, **describe_service_tier(info)}
 
 
 def _build_usage(answer: Answer, end: StreamEnd) -> dict[str, object]:

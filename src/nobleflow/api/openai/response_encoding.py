@@ -8,6 +8,7 @@ from nobleflow.api.openai.errors import build_error_event
 from nobleflow.api.openai.reasoning import Answer, TokenSplitter
 from nobleflow.api.openai.response_items import MESSAGE, REASONING, ItemKind, OutputItem
 from nobleflow.api.responses import KEEPALIVE, encode_json
+from nobleflow.api.service_tiers import describe_service_tier
 from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
@@ -156,6 +157,7 @@ def build_response(info: StreamInfo, status: str) -> dict[str, object]:
         "model": info.model,
         "status": status,
         "background": info.is_background,
+        **describe_service_tier(info),
         "max_output_tokens": info.max_tokens,
         "temperature": attributes.temperature,
         "top_p": attributes.top_p,

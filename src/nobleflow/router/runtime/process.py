@@ -185,6 +185,7 @@ class RouterProcess:
             secrets=security.secrets,
             models=config.models,
             cors_origins=config.cors_origins,
+            priority_wallet_ids=frozenset(config.priority_wallet_ids),
             max_request_bytes=config.max_request_bytes,
             request_timeout_seconds=config.request_timeout_seconds,
             idle_timeout_seconds=config.idle_timeout_seconds,
@@ -308,6 +309,7 @@ class RouterProcess:
         self._vocabularies.by_model = state.vocabularies
         self._core.apply_config(config)
         self._api_context.models, self._api_context.cors_origins = config.models, config.cors_origins
+        self._api_context.priority_wallet_ids = frozenset(config.priority_wallet_ids)
         self._api_server.set_limits(
             config.max_request_bytes, config.request_timeout_seconds, config.idle_timeout_seconds
         )
