@@ -12,6 +12,9 @@ and asks its own pool first. So the lever is the new client, and workers must fo
 The **busy ratio** is the loop's CPU time, plus its time in the run queue, plus the time that the hypervisor stole. CPU time alone
 misses a core that is shared with a tunnel or another tenant: such a process saturates at a utilization of 0.5.
 
+The ratio cannot exceed 1, so a router with a backlog looks little busier than others at 0.93, and in two of the runs below it shed only 3 to 16%. The connections
+that wait in its read queue therefore add up to 0.25. That was added after those runs, and has only a unit test.
+
 ## The rule
 The shed share is the busy ratio's excess over a threshold, divided by 0.25, and at most 0.7. The threshold is 0.75, or the mean plus
 0.05 if that is higher. The rule runs twice: a process against its router's mean, and a router's mean against the cluster's.
@@ -53,3 +56,22 @@ The old rule moved workers only to a router that lacked 8% of its share. One slo
 so its idle workers would have stayed, and served its neighbors' handoffs through its own CPU. A shedding router now also sends on its own surplus.
 
 While a process of 0.5.0 is in the cluster, shares stay equal, because it would send the workers back.
+
+## Measurements
+`evening-peak` with TLS and answers of at most 1,000 tokens, measured from 30 s to 55 or 60 s, on a 32-core AMD EPYC guest. `--slow-cpus` halved one router's
+CPUs. Each pair ran at the same time on the machine's two halves, which alternated, with `min_shedding_busy_ratio` at 1 and 0.75. All runs were valid, and none
+had an interruption. Each cell is without; with.
+
+| Routers × processes, scale, seed | Added latency p99, ms | First token p99, s | Stall p99; longest, s | Refused | µs per token | Redirected |
+|---|---|---|---|---|---|---|
+| 5 × 2, 0.1, 1 (first version) | 124; 118 | 2.76; 2.87 | 0.26, 0.94; 0.26, 0.36 | 0; 0 | 23.5; 23.8 | 7.1% |
+| 4 × 2, 0.125, 13 | 215; 154 | 6.54; 3.12 | 0.27, 0.64; 0.27, 0.44 | 0; 0 | 20.6; 20.8 | 12.0% |
+| The same, 11 † | 242; 230 | 7.13; 7.08 | 0.32, 0.53; 0.32, 0.44 | 0; 0 | 23.2; 23.5 | 3.9% |
+| The same, 12 † | 234; 330 | 7.15; 7.11 | 0.30, 0.43; 0.34, 0.58 | 0.25%; 0 | 23.6; 24.1 | 3.2% |
+| The same, 14, one process slow | 229; 173 | 6.48; 2.83 | 0.27, 0.67; 0.27, 0.36 | 0; 0 | 21.0; 21.3 | 4.7% |
+
+† The host withheld 78 and 149 CPU seconds, so every router was about 0.9 busy and none had headroom. Three of these four runs had one or two violations, two of them
+without balancing. Their rules were not recorded.
+
+With balancing, no stream of the other three runs was relayed between routers. The routers at full speed logged a shed share in at most two samples of a run, of at most 6%.
+A router at half speed stays above the threshold even at the largest share, because it is still the follower of its neighbors. Choosing followers by headroom was not tried.

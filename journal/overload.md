@@ -61,7 +61,7 @@ the only limit on a network that cannot carry its streams at all.
 - **The factor first decayed in 1.5 s.** In bad congestion hardly any frame arrives, so the evidence vanished and the storm began.
 - **The first loss decides.** To keep short stalls of a busy process from raising the factor, we subtracted the time that a frame
   may have waited in it. The first retransmission then raised the factor too little, and the collapse was back. A late frame now raises it to twice its measure.
-- **A near-total blackout still collapses in the simulator.** At an eighth of the network, frames stop before any arrives late. The
+- **A near-total blackout still collapsed in the simulator,** until [the loop](#the-loop) was found. At an eighth of the network, frames stop before any arrives late. The
   handshakes of clients and workers then fill the network by themselves. We built three remedies, and none was enough, alone
   or combined: 429 instead of 503 without a quorum; holding readers for 3.5 s once many had been sent away; and taking silence after a late frame
   for congestion. They were not kept. The model is harsh here: its handshakes lose no packets, those of clients are not queued behind
@@ -74,3 +74,36 @@ the only limit on a network that cannot carry its streams at all.
 Late frames after one fault could slow the detection of the next. One valid run of `router-stalls` with TLS, on five routers at scale
 0.008, had these p99 stalls: a kill 0.77 s, a pause 2.12 s, partitions of one router 1.63 and 1.56 s, and of two 2.48 s. The pause's
 figure is a single client with a round trip of 0.29 s; the next had 1.85 s.
+
+## The loop
+The collapse at an eighth was traced second by second, with the reason for every reconnection. Seed 0, for the whole cluster:
+
+| Second of the fault | 0 | 1 | 3 | 5 | 10 (4 s after its end) |
+|---|---|---|---|---|---|
+| Client handshakes; 35 when calm | 34 | 356 | 353 | 531 | 594 |
+| Worker handshakes | 29 | 172 | 277 | 120 | 53 |
+| Routers whose timeout factor is at most 2 | 3 | 5 | 7 | 7 | 4 |
+| Routers with a quorum | 8 | 7 | 3 | 0 | 0 |
+
+1. A router whose links have all lost a frame receives nothing, so no frame is late and its factor stays 1. That looks exactly like a partition.
+2. After 1 s it sends its readers and workers away. They reach routers in the same state, which send them on.
+3. Without a quorum, it also answers new requests with 503, and those are repeated at once. They accumulate, and from the seventh second they are the largest part.
+4. The network carries 330 handshakes a second even at its full capacity, so peers' frames stay lost after the fault.
+
+Three populations feed the loop, and any one can sustain it. That probably explains the earlier remedies: none covered the workers' moves, and all
+relied on late frames or on a router's own evictions, which a real partition has too.
+
+**What differs is the arrivals.** A router that is cut off loses clients and gets none. In a shared outage, each also gets those of the others.
+So a process that has no steady link to another router, and receives four readers or jobs of other routers' streams within a second, sets its factor
+to the maximum and refuses new streams with 429 (`cluster/shared_outage.py`). Both reactions existed, and only this evidence is new. The first wave of evictions is the
+signal, so it still happens. In the same seed, client handshakes then were 273, 37, 71, 277 and 49 a second; the second wave is that of clients' timeouts.
+
+| Condition | Without it |
+|---|---|
+| A link is steady after 1 s of regular, timely frames | One retransmitted burst would end the state. |
+| Gossip counts as frames | A quiet follower would look isolated when its leader is killed and that router's clients arrive. |
+| Streams that this router opened do not count | Behind a load balancer, a partitioned router gets a share of its own clients back. |
+| The process has had a steady link | After a restart of all routers, elections would wait ten times as long. |
+
+These four were decided on paper. Evicting a few clients first, as a probe, would avoid most of the first wave. It was not built, because it
+would delay every real partition by a round trip.

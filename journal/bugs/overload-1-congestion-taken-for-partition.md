@@ -1,6 +1,6 @@
 # overload-1: a congestion was taken for a partition, and the reconnections kept the cluster down
 
-Status: no longer reproduced
+Status: fixed
 
 Found when `test_cluster_recovers_from_congestion` failed after an unrelated change. Commit ddaedb2 fails its scenario
 too, with two of three other seeds.
@@ -34,3 +34,5 @@ congestion. [Earlier attempts](../overload.md#failures-and-wrong-guesses) at tha
 In 0.5.0, all 24 seeds of the expected failure recover, so it became `test_cluster_recovers_from_a_quarter_of_its_network_capacity`, with the same seeds.
 No change aimed at this bug, and the cause of the improvement was not isolated. It was not shown on real processes, and the cluster still collapses at an eighth
 of the capacity (open-16), so the feedback loop exists.
+
+Those seeds had passed by chance: the first change of the tick in 0.6.0 made one fail. The fix of [open-16](open-16-collapse-at-an-eighth.md) removed the cause.

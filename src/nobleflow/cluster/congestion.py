@@ -7,6 +7,7 @@ makes it slower. So late frames lengthen the waits for peers, space out the fram
 from dataclasses import dataclass
 from math import inf
 
+from nobleflow.cluster.shared_outage import SharedOutageDetector
 from nobleflow.protocol.identifiers import ProcessId, count_routers
 from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS, NORMAL_STALL_SECONDS
 
@@ -39,7 +40,8 @@ class _Link:
 
 
 class CongestionMonitor:
-    def __init__(self) -> None:
+    def __init__(self, local_id: ProcessId) -> None:
+        self.outage_detector = SharedOutageDetector(local_id)
         self.timeout_factor = 1.0
         """For every wait for a peer. It follows the latest frames of any peer, and this process's own stalls."""
         self.delayed_at = -inf
@@ -48,13 +50,14 @@ class CongestionMonitor:
         """The least seconds between two frames to each peer whose own frames are late."""
         self._links: dict[ProcessId, _Link] = {}
         self._reviewed_at = self._timer_late_at = -inf
+        self._is_outage_shared = False
         self._late_review_count = 0
         self._congested_review_count = 0
 
     @property
     def is_congested(self) -> bool:
-        """Whether frames from most routers keep arriving very late, so that the cause is here or everywhere."""
-        return self._congested_review_count >= _CONGESTED_REVIEW_COUNT
+        """Whether frames from most routers keep arriving very late, or the routers all fail to reach each other."""
+        return self._is_outage_shared or self._congested_review_count >= _CONGESTED_REVIEW_COUNT
 
     def has_recent_delay(self, now: float) -> bool:
         """A delay that is too short to raise `timeout_factor` can recur on each hop of a command and its answer."""
@@ -74,11 +77,13 @@ class CongestionMonitor:
             link = self._links[sender_id] = _Link(boot_id, offset, now)
         link.clock_offset = min(offset, link.clock_offset + _CLOCK_DRIFT_RATIO * (now - link.received_at))
         link.received_at = now
-        if (delay_seconds := offset - link.clock_offset) <= NORMAL_DELAY_SECONDS:
-            return
-        self.delayed_at = now
+        delay_seconds = offset - link.clock_offset
         network_seconds = delay_seconds - (now - read_at)
         is_late = network_seconds > NORMAL_DELAY_SECONDS
+        self.outage_detector.record_frame(sender_id, now, is_late=is_late)
+        if delay_seconds <= NORMAL_DELAY_SECONDS:
+            return
+        self.delayed_at = now
         # TCP doubles its delay with each loss, so the timeouts must be ahead of it from the first one on.
         factor = 2 * delay_seconds / NORMAL_DELAY_SECONDS if is_late else delay_seconds / NORMAL_STALL_SECONDS
         self.timeout_factor = max(self.timeout_factor, min(factor, MAX_TIMEOUT_FACTOR))
@@ -89,9 +94,19 @@ class CongestionMonitor:
         if network_seconds > _STALLED_LINK_SECONDS:
             link.stalled_at = now
 
+    def record_arrival(self, opener_id: ProcessId, now: float) -> None:
+        self.outage_detector.record_arrival(opener_id, now)
+        self._check_outage(now)
+
+    def _check_outage(self, now: float) -> None:
+        self._is_outage_shared = self.outage_detector.is_outage_shared(now)
+        if self._is_outage_shared:
+            self.timeout_factor, self.delayed_at = MAX_TIMEOUT_FACTOR, now
+
     def check_timeouts(self, now: float) -> None:
         if now < self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
             return
+        self._check_outage(now)
         elapsed_seconds = min(now - self._reviewed_at, 2 * _REVIEW_INTERVAL_SECONDS)
         has_late_frame = any(self._links[key].late_at > self._reviewed_at for key in self.frame_intervals)
         self._late_review_count = self._late_review_count + has_late_frame if self.timeout_factor > 1 else 0

@@ -26,7 +26,7 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     is_draining: bool = False
     """It is about to exit. For a dead process, this tells a graceful stop from a failure."""
     busy_ratio: float = 0.0
-    """The share of the time in which its event loop runs or waits for a CPU; 0 if that is unknown."""
+    """The share of the time in which its event loop runs or waits for a CPU; above 1 with a backlog, 0 if unknown."""
     mean_shed_share: float = 0.0
     """The share of its new clients that it has lately sent to other processes."""
     mean_reader_count: float = 0.0

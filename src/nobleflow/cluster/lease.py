@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
 from nobleflow.cluster.outbox import Outbox, RelayMessage
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members, parse_receipt
 from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 
 SEARCH_INTERVAL_SECONDS = 0.05
@@ -30,6 +30,7 @@ class SourceLease:
 
     __slots__ = (
         "_asked_ids",
+        "_is_arriving",
         "_local_id",
         "_search_started_at",
         "_skips_left",
@@ -50,6 +51,7 @@ class SourceLease:
         """Known once it has searched."""
         self.hinted_id: ProcessId | None = None
         """The hinted leader that the present search has asked alone."""
+        self._is_arriving = source_id is None
         self._local_id = local_id
         self._asked_ids: Sequence[ProcessId] = ()
         self.renewal_id = self._skips_left = 0
@@ -88,6 +90,9 @@ class SourceLease:
             outbox.send(self.source_id, message)
             return
         self.segment_id = self.segment_id or parse_receipt(self.receipt).segment_id
+        if self._is_arriving:
+            self._is_arriving = False
+            outbox.record_arrival(get_segment_members(self.segment_id)[0], now)
         leader_id = outbox.leader_hints.find_leader(self.segment_id, now)
         if leader_id is not None and leader_id != self.hinted_id:
             self.hinted_id, self._asked_ids, self._skips_left = leader_id, (leader_id,), 0

@@ -24,6 +24,8 @@ _PROPORTIONAL_BAND = 0.25
 """The excess busy ratio at which all clients would be sent away. A narrower band would amplify the ratio's noise."""
 _MIN_READER_COUNT = 32
 """With fewer, a process is busy for another reason than its clients. The share has its full value at twice as many."""
+_FULL_QUEUE_COUNT = 32
+"""About half a second of a full process's new connections."""
 _MIN_BUSY_RATIO = 0.001
 """In the gossip, 0 means that a process of an earlier release has not measured it, or has dropped the column."""
 _BUSY_SMOOTHING = 1 / 8
@@ -84,8 +86,12 @@ class LoadBalancer:
         self._router_weights: dict[str, float] = {}
         self._samples_until_review = self._samples_until_log_record = 0
 
-    def record_busy_ratio(self, ratio: float, reader_count: int) -> None:
-        """Called four times a second, with the share of the time in which the event loop ran or waited for a CPU."""
+    def record_busy_ratio(self, ratio: float, reader_count: int, queued_count: int = 0) -> None:
+        """Called four times a second, with the share of the time in which the event loop ran or waited for a CPU.
+
+        That cannot show a demand beyond the CPU, so the `queued_count` connections that wait for it add to it.
+        """
+        ratio += min(queued_count / _FULL_QUEUE_COUNT, 1.0) * _PROPORTIONAL_BAND
         self.busy_ratio = max(self.busy_ratio + _BUSY_SMOOTHING * (ratio - self.busy_ratio), _MIN_BUSY_RATIO)
         self.mean_reader_count += _SLOW_SMOOTHING * (reader_count - self.mean_reader_count)
         sibling_ratios = self._read_sibling_ratios()

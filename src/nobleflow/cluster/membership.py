@@ -93,7 +93,7 @@ class Membership(MemberView):
         self._saved_addresses = forgotten_addresses or {}
         self._forgotten_addresses = dict(self._saved_addresses)
         """By router id. They may be on the other side of a long partition."""
-        self.congestion = CongestionMonitor()
+        self.congestion = CongestionMonitor(info.process_id)
         self.balancer = LoadBalancer(info, self, random)
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
@@ -140,6 +140,7 @@ class Membership(MemberView):
 
     def receive_message(self, sender: ProcessId, message: MembershipMessage) -> None:
         if isinstance(message, Gossip):
+            self.congestion.outage_detector.record_frame(sender, self._clock.monotonic())
             if unknown_ids := self._merge_heartbeats(message.heartbeats):
                 self._host.send_membership_message(sender, MemberQuery(unknown_ids))
             if (member := self._members.get(sender)) and not member.is_alive:
@@ -167,6 +168,7 @@ class Membership(MemberView):
         self._set_alive(self._table.list_silent_ids(since=now - timeout_seconds), False)
         if now >= self._next_probe_time:
             self._next_probe_time = now + PROBE_INTERVAL_SECONDS
+            self.congestion.outage_detector.stream_count = self._own_load.stream_count
             self._check_members(now)
             self._probe_addresses()
             self._probe_forgotten_address()

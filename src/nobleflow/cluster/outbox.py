@@ -29,6 +29,7 @@ class Outbox:
         self.find_segment_members = find_members
         self.leader_hints = LeaderHints()
         self._congestion = congestion
+        self.record_arrival = congestion.record_arrival
         self._batches: dict[ProcessId, list[Struct]] = {}
 
     @property

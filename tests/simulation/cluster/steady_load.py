@@ -105,7 +105,8 @@ class StallClient:
     """It connects to any running process, as it would through a load balancer."""
 
     def __init__(self, load, request, first_process=None):
-        self.receipt = self.token_time = None
+        self.receipt = self.token_time = self.first_token_seconds = None
+        self.started_at = load.cluster.events.now
         self.longest_stall_seconds = 0.0
         self.is_finished = self.is_rejected = self.is_away = False
         self._load = load
@@ -136,6 +137,7 @@ class StallClient:
             counts["tokens"] += cursor - self._cursor
             self.longest_stall_seconds = max(self.longest_stall_seconds, now - (self.token_time or now))
             self._cursor, self.token_time = cursor, now
+            self.first_token_seconds = self.first_token_seconds or now - self.started_at
         if b"event: done" in data or b"event: interrupted" in data:
             counts["interrupted"] += b"event: interrupted" in data
             counts["truncated"] += self._cursor + 1 != self._request.answer_length

@@ -16,6 +16,7 @@ def test_cluster_recovers_from_congestion(router_count):
 @pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 def test_fixed_timeouts_would_keep_the_cluster_down(monkeypatch):
     monkeypatch.setattr(CongestionMonitor, "record_frame", lambda *arguments: None)
+    monkeypatch.setattr(CongestionMonitor, "record_arrival", lambda *arguments: None)
     cluster, load = congest_routers(8)
     with pytest.raises(AssertionError):
         assert_recovery(cluster, load)
@@ -25,3 +26,9 @@ def test_fixed_timeouts_would_keep_the_cluster_down(monkeypatch):
 @pytest.mark.parametrize("seed", range(4, 28))
 def test_cluster_recovers_from_a_quarter_of_its_network_capacity(seed):
     assert_recovery(*congest_routers(8, seed=seed, network_slowdown=4))
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("seed", range(6))
+def test_cluster_recovers_from_an_eighth_of_its_network_capacity(seed):
+    assert_recovery(*congest_routers(8, seed=seed, network_slowdown=8))

@@ -15,7 +15,7 @@ PEER_IDS = [build_process_id(f"router{index}", 0) for index in range(4)]
 
 class Receiver:
     def __init__(self):
-        self.monitor, self.now = CongestionMonitor(), 0.0
+        self.monitor, self.now = CongestionMonitor(build_process_id("local", 0)), 0.0
         self.receive_frames(1)
 
     def receive_frames(self, seconds, late_ids=(), delay_seconds=1.5, clock_rate=1.0, boot_id=1):

@@ -15,7 +15,7 @@ SEGMENT_ID = build_segment_id((2, 3, 4), 0, Random(0))
 
 
 def create_table(lease_count):
-    outbox = Outbox(LOCAL_ID, lambda: None, lambda: None, lambda segment_id: [SOURCE_ID], CongestionMonitor())
+    outbox = Outbox(LOCAL_ID, lambda: None, lambda: None, lambda segment_id: [SOURCE_ID], CongestionMonitor(LOCAL_ID))
     table = LeaseTable(outbox, RenewReaderGroup, boot_id=7)
     leases = [
         SourceLease(build_receipt(SEGMENT_ID, index, "wallet"), LOCAL_ID, None, 0) for index in range(lease_count)

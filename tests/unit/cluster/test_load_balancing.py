@@ -110,6 +110,17 @@ def test_no_client_is_sent_to_a_router_without_a_slot_or_to_a_dead_sibling():
     assert {balancer.redirects.select_target() for _ in range(100)} == {None, "r2"}
 
 
+def test_router_with_a_backlog_sheds_although_the_others_are_nearly_full():
+    cluster = LoadedCluster(3, 1, 0.93)
+    cluster.run_load(10)
+    balancer = cluster.processes["r0:0"].membership.balancer
+
+    for queued_count, expected_shares in [(0, (0, 0.1)), (100, (0.5, 0.7))]:
+        for _ in range(40):
+            balancer.record_busy_ratio(1.0, STREAM_COUNT, queued_count)
+        assert expected_shares[0] <= balancer.redirects.share <= expected_shares[1]
+
+
 def test_process_that_is_busy_without_clients_sheds_none():
     cluster = LoadedCluster(3, 2, 0.3)
     cluster.run_load(3)

@@ -13,7 +13,7 @@ URGENT_MESSAGE, PIGGYBACKED_MESSAGE = Probe(is_reply=False), DelayProbe(0.0)
 
 @pytest.mark.parametrize("tick_seconds", [0.0, 0.06])
 def test_messages_to_a_congested_peer_share_a_later_frame_in_their_order(tick_seconds):
-    congestion = CongestionMonitor()
+    congestion = CongestionMonitor(0)
     congestion.frame_intervals[CONGESTED_ID] = 0.2
     pacer = FramePacer(SimpleNamespace(congestion=congestion, list_neighbors=list))
     pacer.start_tick(tick_seconds, 0.0)

@@ -40,7 +40,9 @@ class Process:
 
     def __init__(self) -> None:
         self.now = self.encoding_seconds = 0.0
-        self._outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members, CongestionMonitor())
+        self._outbox = Outbox(
+            PROCESS_ID, lambda: None, lambda: None, get_segment_members, CongestionMonitor(PROCESS_ID)
+        )
         reachability = Reachability(self._outbox, FakeMembership(), list)
         clock = SimpleNamespace(monotonic=lambda: self.now)
         self._registry = ReaderRegistry(
@@ -107,7 +109,7 @@ def test_extra_readers_of_many_streams_cannot_fill_a_process() -> None:
 
 
 def test_leader_refuses_the_readers_of_all_processes_beyond_the_limit() -> None:
-    outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members, CongestionMonitor())
+    outbox = Outbox(PROCESS_ID, lambda: None, lambda: None, get_segment_members, CongestionMonitor(PROCESS_ID))
     store = TokenStore(VocabularyTable(), Random(0))
     request = NewStream(
         wallet_id="alice", key_id="key", model="model", generation_request=b"", prompt_token_estimate=1, max_tokens=1

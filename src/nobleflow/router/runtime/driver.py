@@ -137,7 +137,8 @@ class Driver:
             previous_seconds, self._runnable_seconds = self._runnable_seconds, self._read_runnable_seconds()
             busy_ratio = min((self._runnable_seconds - previous_seconds) / (now - sample_time), 1.0)
             reader_count = self.core.stream_service.count_readers()
-            self.membership.balancer.record_busy_ratio(busy_ratio - excess_utilization, reader_count)
+            queued_count = 0 if excess_utilization else self.client_connections.queued_count
+            self.membership.balancer.record_busy_ratio(busy_ratio - excess_utilization, reader_count, queued_count)
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)
