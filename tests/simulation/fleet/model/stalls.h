@@ -55,5 +55,6 @@ inline double compute_stall_seconds(const Stream& stream, int mode, double repla
     seconds += is_alarm && !worker.chunk_stream ? ALARM_DETECTION_SECONDS : CALM_DETECTION_SECONDS;
     seconds += token_age_seconds - std::fmod(token_age_seconds, REPORT_INTERVAL_SECONDS);
   }
-  return std::max(stream.is_priority ? parameters.priority_fence_delay_seconds : parameters.fence_delay_seconds, seconds);
+  return std::max(stream.is_priority ? parameters.priority_fence_delay_seconds : parameters.fence_delay_seconds,
+                  seconds);
 }
