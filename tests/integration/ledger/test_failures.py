@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+from dataclasses import replace
 from types import SimpleNamespace
 
 import asyncpg
@@ -14,7 +15,9 @@ import msgspec
 import psutil
 import pytest
 
+from benchmarks.page_faults.workload import create_ledger
 from nobleflow.ledger.client import LedgerUnavailableError
+from nobleflow.ledger.log.storage import LOG_CLUSTER_VERSION
 from nobleflow.ledger.service import writer_process
 from nobleflow.ledger.service.batch_writer import BatchWriter
 from nobleflow.ledger.service.writer_process import WRITER_PROCESS_COUNT
@@ -43,6 +46,7 @@ from nobleflow.protocol.ledger import (
     Settle,
     WithdrawEarnings,
 )
+from nobleflow.protocol.versions import ClusterVersion
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import (
     LINK_OPTIONS,
@@ -67,6 +71,7 @@ def start_service(database, tmp_path):
         def start(port, dsn=database.dsn):
             storage_option = f"--dsn={dsn}" if dsn else f"--data-dir={database.directory}"
             options = [storage_option, f"--port={port}", f"--secrets-file={tmp_path / 'secrets.json'}"]
+            options.append("--switch-to-log" if database.has_log else "--no-switch-to-log")
             process = stack.enter_context(
                 subprocess.Popen([sys.executable, "-m", "nobleflow", "ledger", "serve", *options])
             )
@@ -136,7 +141,7 @@ async def test_killed_service_loses_and_doubles_nothing(start_service, allocate_
         await wait_until(lambda: client.get_outage_seconds() == 0)
 
 
-@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+@pytest.mark.parametrize("database", ["postgres", "postgres-log"], indirect=True)
 async def test_client_leaves_a_paused_service_whose_late_commits_change_nothing(start_service, allocate_port):
     ports = [allocate_port(), allocate_port()]
     services = [start_service(port) for port in ports]
@@ -152,7 +157,26 @@ async def test_client_leaves_a_paused_service_whose_late_commits_change_nothing(
         await traffic.stop_and_audit()
 
 
-@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+@pytest.mark.parametrize("database", ["sqlite-log", "postgres-log"], indirect=True)
+async def test_switch_to_the_log_under_load_loses_and_doubles_nothing(database, start_service, allocate_port):
+    with contextlib.closing(database.create_storage()) as storage:
+        await storage.open()  # A service would start a new ledger at the newest cluster version.
+    ports, options = [allocate_port(), allocate_port()], replace(LINK_OPTIONS, cluster_version=ClusterVersion())
+    for port in ports:
+        start_service(port)
+    async with Client([f"127.0.0.1:{port}" for port in ports], options) as client:
+        traffic = Traffic(client)
+        await traffic.start()
+        await traffic.wait_for_progress()
+        options.cluster_version.raise_to(LOG_CLUSTER_VERSION)
+        for _ in range(3):
+            await traffic.wait_for_progress()
+        await traffic.stop_and_audit()
+    [(table_receipt_count,)] = await database.run_sql("SELECT count(*) FROM receipts")
+    assert 1000 <= table_receipt_count <= traffic.settled_count - 1000
+
+
+@pytest.mark.parametrize("database", ["postgres", "postgres-log"], indirect=True)
 async def test_operations_in_a_paused_service_do_not_overturn_the_answers_of_another(start_service, allocate_port):
     first_port, second_port = allocate_port(), allocate_port()
     first_service = start_service(first_port)
@@ -234,7 +258,7 @@ async def test_writer_process_that_does_not_respond_is_a_fatal_error(monkeypatch
             await writer_process.WriterProcess(channel).commit_transaction([], [0])
 
 
-@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+@pytest.mark.parametrize("database", ["postgres", "postgres-log"], indirect=True)
 async def test_competing_services_commit_sharded_batches_serializably(start_service, allocate_port):
     ports = [allocate_port(), allocate_port()]
     for port in ports:
@@ -259,7 +283,7 @@ async def test_competing_services_commit_sharded_batches_serializably(start_serv
     assert report.deposits == report.reserved == report.open_receipt_count == 8 * 520
 
 
-@pytest.mark.parametrize("database", ["postgres"], indirect=True)
+@pytest.mark.parametrize("database", ["postgres", "postgres-log"], indirect=True)
 async def test_terminated_database_connections_lose_and_double_nothing(database, start_service, allocate_port):
     port = allocate_port()
     start_service(port)
@@ -450,7 +474,10 @@ async def test_even_a_read_waits_for_the_standbys_and_a_cancelled_wait_is_a_fail
     storage.close()
 
 
-async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, allocate_port):
+@pytest.mark.parametrize("has_log", [False, True], ids=["tables", "log"])
+async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, allocate_port, has_log):
+    private_database.has_log = has_log
+    await create_ledger(private_database)
     storage, deposit = private_database.create_storage(), Deposit("alice", "payment", 1)
     await storage.open()
     await set_standby_names(private_database, "missing")
@@ -458,7 +485,7 @@ async def test_no_answer_reveals_a_commit_that_no_standby_has(private_database, 
     await wait_until(lambda: private_database.run_sql(f"SELECT pg_cancel_backend(pid) {WAITING_FOR_STANDBY}"))
     with pytest.raises(StorageUnavailableError):
         await commit
-    assert await private_database.run_sql("SELECT balance FROM wallets") == [(101,)]
+    assert await private_database.run_sql("SELECT sum(amount) FROM transfers") == [(101,)]
 
     async with run_ledger(storage, allocate_port()) as client:
         operations = (deposit, GetWallets(["alice"]), ListReceipts(), Audit())

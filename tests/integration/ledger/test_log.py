@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import sqlite3
+import tarfile
 import time
 from dataclasses import replace
+from pathlib import Path
 from random import Random
 
 import asyncpg
@@ -216,6 +218,65 @@ async def test_switch_waits_for_the_cluster_version_and_ends_every_use_of_the_ta
         await table_service.commit(protocol.GetWallets(["alice"]))
     [result] = await service.commit(protocol.GetWallets(["alice"]))
     assert result.wallets[0].balance == 96
+
+
+@with_log
+async def test_refunds_of_a_release_without_budgets_reduce_them_once_after_the_switch(database, start_service):
+    tables = start_service(replace(database, has_log=False))
+    await tables.commit(protocol.CreateWallets(["alice"], 10**6), protocol.Refund("alice", "earlier", 500_000))
+    await database.change_rows("DELETE FROM fences")
+    await tables.commit(protocol.Refund("alice", "later", 250_000))
+
+    services = await start_log(start_service, database), start_service(database)
+    await asyncio.gather(*(service.call(service.storage.import_tables) for service in services))
+
+    reserve = build_reserve(20_000)
+    await services[0].commit(reserve, protocol.Settle(reserve.receipt, 20_000, None, 0, is_undelivered=True))
+    [result] = await services[0].commit(protocol.GetReceipts([reserve.receipt]))
+    assert result.receipts[0].refunded == 4096 + 250_000 // 50
+
+
+@with_log
+async def test_scan_fails_if_the_cache_is_discarded_meanwhile(database, start_service):
+    service = await start_log(start_service, database)
+
+    with pytest.raises(StorageUnavailableError, match="during the scan"):
+        async with service.storage.verify_reads():
+            service.storage._cache.discard_pages()
+
+
+@with_log
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+async def test_ledger_of_an_earlier_release_is_whole_after_the_switch(database, start_service, tmp_path, release):
+    async def read_ledger(service):
+        scans = protocol.Audit(), protocol.ListReceipts(), protocol.ListWorkerAccounts(), protocol.ListTransfers()
+        return [
+            await service.commit(protocol.GetWallets(wallet_ids), protocol.ListRevocations()),
+            *[await service.scan(operation) for operation in scans],
+        ]
+
+    dialect, directory = "postgres" if database.dsn else "sqlite", tmp_path / "release"
+    with tarfile.open(Path(__file__).parents[1] / f"upgrade/{release}-{dialect}.tar.xz") as archive:
+        archive.extractall(directory, filter="tar")
+    if database.dsn:
+        async with asyncpg.create_pool(database.dsn, min_size=1) as pool:
+            await pool.execute((directory / "ledger.sql").read_text())
+    else:
+        database.directory = next(directory.rglob(FILE_NAMES[0])).parent
+    await (service := start_service(database)).commit()
+    wallet_ids = [wallet_id for (wallet_id,) in await database.run_sql("SELECT wallet_id FROM wallets")]
+    expected = await read_ledger(service)
+    await raise_version(service)
+
+    service = start_service(database)
+    assert await read_ledger(service) == expected
+    assert service.storage.tables.has_log
+    assert await read_ledger(start_service(database)) == expected
+    receipts = [info.receipt for info in expected[2].receipts if info.state == "reserved"]
+    results = await service.commit(*(protocol.Settle(receipt, 1, "worker", 1) for receipt in receipts))
+    assert {result.status for result in results} == {"settled"}
+    report = await service.scan(protocol.Audit())
+    assert (report.balances, report.reserved, report.violations) == (expected[1].balances - len(receipts), 0, [])
 
 
 async def test_backup_in_progress_delays_the_switch_but_no_request(postgres_database, start_service):

@@ -17,18 +17,18 @@ ARCHIVE_PAGE_COUNT = 8
 
 async def count_page_receipts(log: LogStorage, partition_time: int) -> tuple[Counter[str], bool]:
     """Return the number of receipts in each state, and whether the deletion has begun, which follows the export."""
-    await log.synchronize_cache()
     counts: Counter[str] = Counter()
     has_cleared_page = False
-    async for records in scan_records(log, await list_receipt_pages(log, partition_time)):
-        counts.update(record.state for record in records)
-        has_cleared_page |= not records
+    async with log.verify_reads():
+        async for records in scan_records(log, await list_receipt_pages(log, partition_time)):
+            counts.update(record.state for record in records)
+            has_cleared_page |= not records
     return counts, has_cleared_page
 
 
 async def clear_partition(log: LogStorage, partition_time: int) -> None:
     """Each page is replaced by an empty one, so that a repair prefers it to a stale one. A repeat changes nothing."""
-    async with log.retention_lock:
+    async with log.retention_lock, log.verify_reads():
         for bounds in list_hourly_page_ranges(partition_time):
             names = await log.list_page_names(*bounds)
             for index in range(0, len(names), ARCHIVE_PAGE_COUNT):

@@ -90,9 +90,11 @@ class PageCache:
 
     def __init__(self) -> None:
         self.undo_logs: set[UndoLog] = set()
+        self.discard_count = 0
         self.discard_pages()
 
     def discard_pages(self) -> None:
+        self.discard_count += 1
         self.head = LogHead()
         self.pages: dict[bytes, _Page] = {}
         self._dirty_pages: OrderedDict[bytes, _Page] = OrderedDict()
@@ -127,6 +129,7 @@ class PageCache:
         has_started_over = False
         while self.head != head:
             if is_empty := not self.head.sequence:
+                self.discard_pages()  # They may be older than the first batch that the log still needs.
                 has_started_over = True
                 batches = (yield from load_log_rows(LogKeys(first_sequence=head.sequence))).batches
                 first_sequence = _read_batch(*batches[-1])[0].first_sequence if batches else head.sequence

@@ -57,7 +57,7 @@ class Switch(msgspec.Struct, array_like=True):
     running_seconds: int | None
     """None if the ledger was unused. Otherwise the call groups up to that time may have a retry without a mark."""
     import_cursors: dict[str, str]
-    """For each table that is not completely copied to pages, the last copied key."""
+    """For each incomplete step of imports.py, the key of its last row."""
 
 
 encode_row = msgspec.msgpack.Encoder().encode

@@ -9,6 +9,7 @@ from itertools import islice
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import Batch, PageCache, PreparedBatch, Rows, UndoLog, decode_page, load_log_rows
+from nobleflow.ledger.log.imports import IMPORT_SELECTIONS, import_rows
 from nobleflow.ledger.log.transaction import LogTransaction, select_table_keys
 from nobleflow.ledger.state import LedgerState, LogHead, LogKeys, ReceiptRecord, StateKeys, Steps
 from nobleflow.ledger.storage.interface import (
@@ -30,7 +31,6 @@ SWITCH_RETRY_SECONDS = 10.0
 SCAN_ROW_COUNT = 1000
 SCAN_PAGE_COUNT = 16
 """A scan runs on the writer's event loop, and yields after each page or query. These bound that delay."""
-_IMPORTED_COLUMNS = {"revocations": "subject", "wallets": "wallet_id"}
 
 logger = logging.getLogger(__name__)
 
@@ -63,8 +63,11 @@ class LogStorage:
             self._import_cursors = None
             try:
                 await self.tables.open()
-            except StandbyError:
-                await self._follow_log()
+            except StandbyError as standby_error:
+                try:
+                    await self._follow_log(is_standby=True)
+                except StorageUnavailableError as error:
+                    raise StandbyError(f"{standby_error}, and its log cannot be read: {error}") from error
                 raise
             await self._start_log()
             await self._follow_log()
@@ -98,29 +101,24 @@ class LogStorage:
         """Return when the cache has every earlier commit, and none that a failover could undo."""
         await self.run_transaction(StateKeys(), lambda _: None)
 
+    @asynccontextmanager
+    async def verify_reads(self) -> AsyncIterator[None]:
+        """Every scan of pages must run inside it, and may use its result only afterwards."""
+        await self.synchronize_cache()
+        discard_count = self._cache.discard_count
+        yield
+        await self.synchronize_cache()  # The scan may have seen another service's unreplicated commits.
+        if discard_count != self._cache.discard_count:
+            raise StorageUnavailableError("the log was replayed from its start during the scan")
+
     async def import_tables(self) -> None:
-        """Copy the wallets and revocations from before the switch to pages. Until then, a miss reads their tables."""
-
-        def import_rows(transaction: LogTransaction, table: str, keys: list[str]) -> Steps[None]:
-            cursors = transaction.switch.import_cursors
-            if table == "wallets":
-                yield from transaction.load_wallets(keys)
-                transaction.store_wallets(transaction.state.wallets.values())
-            else:
-                yield from transaction.store_revocations(keys)
-            if len(keys) < SCAN_ROW_COUNT:
-                cursors.pop(table, None)
-            elif table in cursors:
-                cursors[table] = max(cursors[table], keys[-1])
-            transaction.batch.puts.append((*_SWITCH_LOCATION, layout.encode_row(transaction.switch)))
-
+        """Return when the steps of imports.py are complete. Several services may run them at once."""
         while self._import_cursors != {}:
             await self.synchronize_cache()
-            if not self._import_cursors:
-                return
-            table, cursor = min(self._import_cursors.items())
-            rows = await self._read_rows(f"SELECT {_IMPORTED_COLUMNS[table]} FROM {table} WHERE true", cursor)
-            await self.run_steps(partial(import_rows, table=table, keys=[row[0] for row in rows]))
+            if self._import_cursors:
+                name, cursor = min(self._import_cursors.items())
+                rows = await self._read_rows(IMPORT_SELECTIONS[name], cursor)
+                await self.run_steps(partial(import_rows, name, cursor, rows, len(rows) < SCAN_ROW_COUNT))
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         return await self.tables.read_snapshot(*queries)
@@ -220,13 +218,14 @@ class LogStorage:
             await self.tables.start_log()
             logger.info("switched to the log" if self.tables.has_log else "switch to the log waits for a long query")
 
-    async def _follow_log(self) -> None:
+    async def _follow_log(self, *, is_standby: bool = False) -> None:
         def follow_log() -> Steps[None]:
-            yield from self._cache.follow_log((yield from load_log_rows(LogKeys())).head)
+            head = (yield from load_log_rows(LogKeys())).head
+            if not is_standby or head.sequence >= self._cache.head.sequence:  # A restarted standby repeats its replay.
+                yield from self._cache.follow_log(head)
 
         if self.tables.has_log:
             await self.tables.read_steps(follow_log())
-            self._cache.evict_pages()
         else:
             self._cache.discard_pages()
 
@@ -241,7 +240,7 @@ class LogStorage:
             switch = layout.decode_switch(value) if value else (yield from _describe_tables(state))
             transaction = LogTransaction(cache, state, switch)
             if not value:
-                transaction.batch.puts.append((*_SWITCH_LOCATION, layout.encode_row(switch)))
+                transaction.store_switch()
             outcome = yield from steps(transaction)
             if (batch := transaction.batch) == Batch():
                 return outcome, switch, None
@@ -257,9 +256,6 @@ class LogStorage:
         return outcome
 
 
-_SWITCH_LOCATION = layout.SWITCH_PAGE_NAME, layout.SWITCH_KEY
-
-
 def get_log(storage: LedgerStorage) -> LogStorage | None:
     """Return `storage` if it has switched to the log."""
     return storage if isinstance(storage, LogStorage) and storage.tables.has_log else None
@@ -269,5 +265,5 @@ def _describe_tables(state: LedgerState) -> Steps[layout.Switch]:
     """Nothing has changed the tables since the switch, because this is the first batch."""
     partition_times = (yield from load_log_rows(LogKeys(needs_partitions=True))).partition_times
     is_used = bool(partition_times or state.totals.deposits)
-    cursors = dict.fromkeys(_IMPORTED_COLUMNS, "")
+    cursors = dict.fromkeys(IMPORT_SELECTIONS, "")
     return layout.Switch(frozenset(partition_times), state.totals.running_seconds if is_used else None, cursors)

@@ -47,6 +47,7 @@ class LogTransaction:
         self.state, self.switch, self.batch = state, switch, Batch()
         self._cache = cache
         self._table_receipts: set[bytes] = set()
+        self._key_locations: dict[KeyBinding, tuple[bytes, bytes, bytes]] = {}
         self._key_range = get_key_range(state.partitions)
         self._has_table_keys = not switch.partition_times.isdisjoint(state.partitions)
 
@@ -93,9 +94,15 @@ class LogTransaction:
                 raise ConstraintError(f"{wallet} violates the constraint wallet_amounts")
             self.batch.puts.append((*layout.locate_wallet(wallet.wallet_id), encode_row(wallet)))
 
+    def store_switch(self) -> None:
+        self.batch.puts.append((layout.SWITCH_PAGE_NAME, layout.SWITCH_KEY, encode_row(self.switch)))
+
     def store_revocations(self, subjects: Iterable[str]) -> Steps[None]:
         yield from self.read_values(locations := list(map(layout.locate_revocation, subjects)))
         self.batch.puts += [(*location, b"\1") for location in locations]
+
+    def load_fences(self, subjects: set[str]) -> Steps[None]:
+        self.state.fences |= (yield from _load_tables(StateKeys(fence_subjects=subjects))).fences
 
     def _load_receipts(self, keys: StateKeys) -> Steps[None]:
         values = yield from self.read_values(list(map(layout.locate_receipt, keys.receipts)))
@@ -149,6 +156,7 @@ class LogTransaction:
     def _find_indexed_records(self, keys: Collection[KeyBinding]) -> Steps[dict[KeyBinding, list[ReceiptRecord]]]:
         """Return the recent receipts with each idempotency key, or the settled ones of each call group."""
         locations = [layout.locate_key(*key) for key in keys]
+        self._key_locations.update(zip(keys, locations, strict=True))
         values = yield from self.read_values([location[:2] for location in locations])
         index_bytes: defaultdict[bytes, set[int]] = defaultdict(set)
         for (_, _, fingerprint), value in zip(locations, values, strict=True):
@@ -196,7 +204,8 @@ class LogTransaction:
     def _index_keys(self, records: Iterable[ReceiptRecord]) -> Steps[None]:
         additions: dict[Location, bytes] = {}
         for record in records:
-            name, key, fingerprint = layout.locate_key(record.wallet_id, record.key_digest or b"")
+            binding = record.wallet_id, record.key_digest or b""
+            name, key, fingerprint = self._key_locations.get(binding) or layout.locate_key(*binding)
             additions[name, key] = additions.get((name, key), b"") + layout.build_key_entry(fingerprint, record.receipt)
         values = yield from self.read_values(list(additions))
         low, high = key_range = get_key_range(self.state.partitions)

@@ -54,11 +54,10 @@ class Scanner:
         try:
             async with asyncio.timeout(timeout_seconds), self._report_slots:
                 if log := get_log(self._storage):
-                    await log.synchronize_cache()
+                    async with log.verify_reads():
+                        return await self._compute_result(operation)
                 result = await self._compute_result(operation)
-                if log:
-                    await log.synchronize_cache()  # The scan may have seen another service's unreplicated commits.
-                elif get_log(self._storage):
+                if get_log(self._storage):
                     raise StorageUnavailableError("the ledger has switched to the log during the scan")
                 return result
         except TimeoutError:

@@ -198,7 +198,9 @@ class PostgresStorage:
 
     async def read_steps(self, steps: Steps[None]) -> None:
         async def load_state(keys: StateKeys) -> LedgerState:
-            async with self._handle_errors(TRANSACTION_TIMEOUT_SECONDS):
+            # Before `open` has succeeded, an error is no evidence of damage: the record of commits may be a dump's.
+            handle_errors = self._handle_errors if self._scan_pool else partial(translate_errors, close=self.close)
+            async with handle_errors(TRANSACTION_TIMEOUT_SECONDS):
                 return await self._load_state(self._get_writer(), keys)
 
         await run_steps(steps, load_state)

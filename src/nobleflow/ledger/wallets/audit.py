@@ -54,10 +54,11 @@ _OVERDRAWN_WORKERS = f"""
           > (SELECT coalesce(sum(earned), 0) FROM earnings WHERE worker_id = withdrawals.worker_id)
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 # The id of an operator's refund is the receipt, and that of an automatic one is longer.
+IS_AUTOMATIC_REFUND = f"kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH}"
 EXCEEDED_BUDGETS = f"""
     SELECT account_id FROM (
         SELECT account_id, sum(amount) AS refunded FROM transfers
-        WHERE kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH} GROUP BY account_id
+        WHERE {IS_AUTOMATIC_REFUND} GROUP BY account_id
     ) AS refunds LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || account_id
     WHERE refunded > coalesce(next_attempt, 0) OR refunded > {BUDGET_ALLOWANCE} + (
         SELECT coalesce(sum(amount), 0) FROM transfers WHERE account_id = refunds.account_id AND kind = 'deposit'

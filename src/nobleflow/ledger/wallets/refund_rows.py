@@ -154,4 +154,4 @@ def format_retry_subject(group: CallGroup, attempt: KeylessAttempt) -> str:
 
 
 def get_attempt_index(record: ReceiptRecord) -> int:
-    return int.from_bytes(record.request_hash or b"")
+    return record.request_hash[0] if record.request_hash else 0

@@ -8,9 +8,11 @@ remaining charge with a lower attempt index. That sum is a function of the group
 increase that it causes, so the order of the operations does not matter. See journal/retry-refunds.md.
 """
 
-import heapq
+from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterable
-from operator import attrgetter
+from itertools import chain
+from operator import attrgetter, itemgetter
 
 from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord
 from nobleflow.ledger.wallets.refund_rows import (
@@ -43,12 +45,14 @@ _RETRY_SUFFIX = ":retry:"
 
 def compute_retry_refund(charges: Iterable[tuple[int, int]], retry_indexes: Iterable[int]) -> int:
     """Return the largest sum of charges that can be lost. `charges` are pairs of an attempt index and an amount."""
-    pending_charges, total = sorted(charges, reverse=True), 0
-    negated_amounts: list[int] = []
-    for retry_index in sorted(retry_indexes):
+    pending_charges, total = sorted(charges, key=itemgetter(0), reverse=True), 0
+    amounts: list[int] = []
+    for retry_index, retry_count in sorted(Counter(retry_indexes).items()):
         while pending_charges and pending_charges[-1][0] < retry_index:
-            heapq.heappush(negated_amounts, -pending_charges.pop()[1])
-        total -= heapq.heappop(negated_amounts) if negated_amounts else 0
+            amounts.append(pending_charges.pop()[1])
+        amounts.sort()
+        total += sum(amounts[-retry_count:])
+        del amounts[-retry_count:]
     return total
 
 
@@ -63,8 +67,10 @@ def record_retry(state: LedgerState, operation: RecordRetry) -> CountResult:
             increase = compute_retry_refund(charges, new_indexes) - compute_retry_refund(charges, retry_indexes)
             retries[subject] = state.fences[subject] = state.changes.fences[subject] = operation.attempt.index
             # The latest attempt with a lower index is most likely the one whose response was lost.
-            attempts.sort(key=lambda record: get_attempt_index(record) >= operation.attempt.index)
-            _credit_retry_refund(state, attempts, max(new_indexes), increase)
+            index = operation.attempt.index
+            earlier_attempts = (record for record in attempts if get_attempt_index(record) < index)
+            other_attempts = (record for record in attempts if get_attempt_index(record) >= index)
+            _credit_retry_refund(state, chain(earlier_attempts, other_attempts), max(new_indexes), increase)
     return CountResult(1)
 
 
@@ -115,12 +121,14 @@ def get_refunded_amount(state: LedgerState, record: ReceiptRecord) -> int:
 
 def _select_group_rows(state: LedgerState, group: CallGroup) -> tuple[list[ReceiptRecord], list[int]]:
     """Return the settled attempts that count, the latest first, and the indexes of the retries that count."""
-    attempts = heapq.nlargest(MAX_GROUP_ROWS, state.call_attempts.get(group, ()), attrgetter("wallet_sequence"))
+    attempts = sorted(state.call_attempts.get(group, ()), key=attrgetter("wallet_sequence"), reverse=True)
+    del attempts[MAX_GROUP_ROWS:]
     # Retries that precede these attempts were for earlier ones.
     start_time = attempts[-1].created_at or 0 if len(attempts) == MAX_GROUP_ROWS else 0
     first_subject = f"{get_retry_range(group)[0]}{start_time:010}"
-    retries = heapq.nlargest(MAX_GROUP_ROWS, state.call_retries[group].items())
-    return attempts, [index for subject, index in retries if subject >= first_subject]
+    retries = state.call_retries[group]
+    subjects = sorted(retries)[-MAX_GROUP_ROWS:]
+    return attempts, list(map(retries.__getitem__, subjects[bisect_left(subjects, first_subject) :]))
 
 
 def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> list[tuple[int, int]]:
@@ -129,7 +137,9 @@ def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> list
     for record in attempts:
         amount = record.charged
         if refunds := state.receipt_refunds.get(record.receipt):
-            amount -= sum(refund for transfer_id, refund in refunds.items() if _RETRY_SUFFIX not in transfer_id)
+            for transfer_id, refund in refunds.items():
+                if _RETRY_SUFFIX not in transfer_id:
+                    amount -= refund
         charges.append((get_attempt_index(record), amount))
     return charges
 
@@ -137,7 +147,9 @@ def _list_charges(state: LedgerState, attempts: Iterable[ReceiptRecord]) -> list
 def _credit_retry_refund(state: LedgerState, attempts: Iterable[ReceiptRecord], retry_index: int, total: int) -> None:
     """Divide `total` among the `attempts` below `retry_index`, in their order. None gets more than its charge."""
     for record in attempts:
-        if total and get_attempt_index(record) < retry_index:
+        if not total:
+            return
+        if get_attempt_index(record) < retry_index:
             refunded_amount = get_refunded_amount(state, record)
             amount = min(total, record.charged - refunded_amount)
             _credit_within_budget(state, record, f"{_RETRY_SUFFIX}{refunded_amount}", amount)
