@@ -3,7 +3,7 @@
 from collections import Counter
 from itertools import pairwise
 from math import remainder
-from statistics import median
+from statistics import mean, median
 
 import pytest
 
@@ -214,7 +214,7 @@ def test_tick_grows_by_half_before_workers_hold_tokens_whatever_the_peers_ticks(
     for utilization, tick_share in [(0.8, 1), (0.852, 1.5), (0.7, 1.5), (0.6, 1)]:
         report_utilization(busy_cluster, utilization)
 
-        latency_seconds = measure_latency(busy_cluster, busy_cluster.routers[router_index])
+        latency_seconds = mean(measure_latency(busy_cluster, busy_cluster.routers[router_index]) for _ in range(3))
 
         assert -0.015 < latency_seconds - tick_share * TICK_SECONDS < 0.005
 

@@ -176,6 +176,7 @@ class WorkerRegistry:
         del self.sessions[session.worker.worker_id]
         self._guests.remove_session(session)
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
+        session.send_deferred_frames()
         session.connection.close()
 
     def move_worker(
@@ -226,7 +227,7 @@ class WorkerRegistry:
                 self._apply_command(session, job, sender_id, message, now)
         elif isinstance(message, ReportPayment):
             if session := self.sessions.get(message.worker_id):
-                session.connection.send_frame(message.result)
+                session.defer_frame(message.result)
         elif isinstance(message, RequestSlot):
             self._context.outbox.send(sender_id, self.slots.grant_slot(message, sender_id, now))
         elif isinstance(message, ConfirmJobGroup):

@@ -18,6 +18,7 @@ from nobleflow.protocol.worker import (
     Ping,
     Prepare,
     Refused,
+    RouterFrame,
     Stop,
     is_long_request,
 )
@@ -67,11 +68,22 @@ class WorkerSession:
         """By receipt, for each long `Prepare` without an answer. An entry outlasts its job."""
         self.outlasts_refusals = hello.outlasts_refusals
         self._answers_stopped_jobs = hello.answers_stopped_jobs
+        self._deferred_frames: list[RouterFrame] = []
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
 
+    def defer_frame(self, frame: RouterFrame) -> None:
+        """Send it with the next `Ping` or `Prepare`, which saves a write. No stream may wait for it."""
+        self._deferred_frames.append(frame)
+
+    def send_deferred_frames(self) -> None:
+        for frame in self._deferred_frames:
+            self.connection.send_frame(frame)
+        self._deferred_frames.clear()
+
     def send_ping(self, sequence: int, idle_report_interval_seconds: float, now: float) -> None:
+        self.send_deferred_frames()
         hold_seconds = self._context.token_hold_seconds
         self.detector.expect_hold(hold_seconds)
         self.connection.send_frame(Ping(sequence, hold_seconds, idle_report_interval_seconds))
@@ -204,10 +216,11 @@ class WorkerSession:
         self.jobs.set_urgent(job, is_urgent=job.prefix_token_count > 0 and not job.is_standby)
         if not job.prefix_token_count and not job.is_standby:
             self.pool.record_new_stream(job, self.worker)
-        if is_long_request(command.generation_request):
+        if is_long_request(command.generation_request) if command.is_long is None else command.is_long:
             self._long_prompt_wallet_ids[job.receipt] = job.wallet_id
             if len(self._long_prompt_wallet_ids) > MAX_JOBS:
                 del self._long_prompt_wallet_ids[next(iter(self._long_prompt_wallet_ids))]
+        self.send_deferred_frames()  # A later `Stop` of this receipt would delete the new job.
         request = msgspec.Raw(command.generation_request)
         scope = self._cache_scopes.assign_scope(job.wallet_id, job.receipt)
         self.connection.send_frame(
@@ -272,7 +285,9 @@ class WorkerSession:
 
     def stop_job(self, job: Job, now: float, *, is_completed: bool = False) -> None:
         worker, outbox = self.worker, self._context.outbox
-        if job.is_prepared:
+        if job.has_sent_last_token:  # The worker's slot is free already.
+            self.defer_frame(Stop(job.receipt))
+        elif job.is_prepared:
             self.connection.send_frame(Stop(job.receipt))
             if not self._answers_stopped_jobs:
                 self._report_preparation(job.receipt)
