@@ -10,7 +10,18 @@ from bench_fastpath import TimerGroup, TimerQueue
 from nobleflow.bench.load.offload import LendingGenerator, OffloadingAgent
 from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.generation import GenerationRequest
-from nobleflow.protocol.worker import Assign, Extend, Move, Ping, Prepare, Report, Stop, Welcome, encode_frame
+from nobleflow.protocol.worker import (
+    Assign,
+    Extend,
+    Move,
+    Ping,
+    Prepare,
+    Report,
+    SendWindow,
+    Stop,
+    Welcome,
+    encode_frame,
+)
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.simulated_cache import ContextCache
@@ -105,7 +116,8 @@ class ScriptedWorker:
 
     def _send_ping(self, sequence):
         if self._agent.is_connected:
-            self._connection.deliver(Ping(sequence, self._hold_seconds, 0.7))
+            window = SendWindow(0.1, self._random.uniform(0, 0.1), self._random.uniform(0, 0.04))
+            self._connection.deliver(Ping(sequence, self._hold_seconds, 0.7, self._random.choice([None, window])))
         self._timers.call_later(self._random.uniform(0.4, 0.6), lambda: self._send_ping(sequence + 1))
 
     def _choose_job(self):

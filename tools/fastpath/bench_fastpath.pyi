@@ -124,6 +124,9 @@ class ReportPolicy:
         max_flush_interval_seconds: float,
         heartbeat_interval_seconds: float,
         timer_resolution_seconds: float,
+        window_period_seconds: float,
+        window_start_time: float,
+        window_duration_seconds: float,
         /,
     ) -> None: ...
 
@@ -145,7 +148,9 @@ class SteadyWorker:
         /,
     ) -> None: ...
     def stop(self) -> None: ...
-    def handle_ping(self, sequence: int, /) -> None: ...
+    def handle_ping(
+        self, sequence: int, window_period_seconds: float, window_start_time: float, window_duration_seconds: float, /
+    ) -> None: ...
     @property
     def reporter_state(self) -> ReporterState: ...
     @property

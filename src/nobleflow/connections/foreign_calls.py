@@ -26,6 +26,7 @@ Int = ctypes.c_int
 Long = ctypes.c_long
 
 EPOLL_CTL_ADD, EPOLL_CTL_DEL, EPOLL_CTL_MOD = 1, 2, 3
+SO_TIMESTAMPNS = 35
 MAX_RECORD_BYTES = 16 << 10
 """Of plaintext."""
 
@@ -48,6 +49,31 @@ class EpollEvent(Row):
     handle: int
 
 
+@define_row
+class ReceivedMessage(Row):
+    """A 64-bit Linux's struct msghdr, then its one struct iovec, and a struct cmsghdr with a struct timespec."""
+
+    name_address: int
+    name_bytes: int
+    vector_address: int
+    vector_count: int
+    control_address: int
+    control_bytes: int
+    flags: int
+    buffer_address: int
+    buffer_bytes: int
+    timestamp_bytes: int
+    timestamp_level: Int32
+    timestamp_type: Int32
+    seconds: int
+    nanoseconds: int
+
+
+_VECTOR_OFFSET = ReceivedMessage.dtype.fields["buffer_address"][1]  # type: ignore[index]
+_CONTROL_OFFSET = ReceivedMessage.dtype.fields["timestamp_bytes"][1]  # type: ignore[index]
+_CONTROL_BYTES = ReceivedMessage.dtype.itemsize - _CONTROL_OFFSET
+
+
 def bind_function(name: str, result_type: Any, *parameter_types: Any, library: ctypes.CDLL = _libssl) -> Any:
     """Return a function for the interpreter."""
     function = library[name]
@@ -67,7 +93,7 @@ def _bind_for_kernels(name: str, result_type: Any, *parameter_types: Any, librar
 
 _errno_location = _bind_for_kernels("__errno_location", ctypes.POINTER(Int), library=_libc)
 _epoll_wait = _bind_for_kernels("epoll_wait", Int, Int, Pointer, Int, Int, library=_libc)
-_recv = _bind_for_kernels("recv", Long, Int, Pointer, Long, Int, library=_libc)
+_recvmsg = _bind_for_kernels("recvmsg", Long, Int, Pointer, Int, library=_libc)
 _send = _bind_for_kernels("send", Long, Int, Pointer, Long, Int, library=_libc)
 _bio_pending = _bind_for_kernels("BIO_ctrl_pending", Long, Pointer)
 _bio_read = _bind_for_kernels("BIO_read", Int, Pointer, Pointer, Int)
@@ -130,10 +156,18 @@ def poll_events(epoll_fd: int, events: Sequence[EpollEvent]) -> int:
 
 
 @compile_helper
-def receive_bytes(fd: int, buffer: Bytes) -> int:
-    """Return the number of bytes, or a negated errno."""
-    size: int = _recv(fd, buffer.ctypes.data, len(buffer), _SOCKET_FLAGS)
-    return size if size >= 0 else -_get_errno()
+def receive_bytes(fd: int, buffer: Bytes, messages: Sequence[ReceivedMessage]) -> tuple[int, float]:
+    """Return the number of bytes or a negated errno, and the Unix time at which the last byte arrived.
+
+    That time is 0 for a socket without SO_TIMESTAMPNS.
+    """
+    message, address = messages[0], int(messages.ctypes.data)  # type: ignore[attr-defined]
+    message.vector_address, message.vector_count = address + _VECTOR_OFFSET, 1
+    message.control_address, message.control_bytes = address + _CONTROL_OFFSET, _CONTROL_BYTES
+    message.buffer_address, message.buffer_bytes = buffer.ctypes.data, len(buffer)
+    message.seconds = message.nanoseconds = 0
+    size: int = _recvmsg(fd, address, _SOCKET_FLAGS)
+    return size if size >= 0 else -_get_errno(), message.seconds + message.nanoseconds / 1e9
 
 
 @compile_helper

@@ -14,6 +14,7 @@ from nobleflow.connections.causes import SenderRow, charge_cause, is_over_share
 from nobleflow.connections.foreign_calls import (
     MAX_RECORD_BYTES,
     EpollEvent,
+    ReceivedMessage,
     clear_tls_errors,
     decrypt_bytes,
     encrypt_bytes,
@@ -142,19 +143,28 @@ def read_connections(
     handles: Integers,
     rows: Sequence[ConnectionRow],
     causes: Sequence[SenderRow],
+    workers: Sequence[WorkerRow],
+    messages: Sequence[ReceivedMessage],
     input_bio: int,
     output_bio: int,
     input_buffer: Bytes,
     output: Bytes,
     seconds_per_byte: float,
     now: float,
+    unix_time: float,
 ) -> tuple[Integers, Integers, Bytes]:
-    """Receive once from each connection. Return the result of `_extract_reports`; the events refer to `output`."""
+    """Receive once from each connection. Return the result of `_extract_reports`; the events refer to `output`.
+
+    It also sets `arrived_at` in `workers`.
+    """
     results, start = np.full(len(handles), -EAGAIN, np.int64), 0
     for index in range(len(handles)):
         row = find_row(rows, handles[index])
         if row.handle:
-            results[index] = receive_bytes(row.fd, input_buffer[start : start + READ_BYTES])
+            results[index], arrival_time = receive_bytes(row.fd, input_buffer[start : start + READ_BYTES], messages)
+            worker = find_row(workers, row.worker_handle)
+            if arrival_time and worker.handle:
+                worker.arrived_at = now + arrival_time - unix_time
             start += max(results[index], 0)
     clear_tls_errors()
     events = np.empty((3 * len(handles), 4), np.int64)

@@ -20,7 +20,9 @@ from nobleflow.connections.connection import Connection, ConnectionProtocol
 from nobleflow.connections.eviction import select_evicted_connections
 from nobleflow.connections.foreign_calls import (
     EPOLL_CTL_ADD,
+    SO_TIMESTAMPNS,
     EpollEvent,
+    ReceivedMessage,
     create_bio,
     create_session,
     free_bio,
@@ -94,6 +96,7 @@ class ConnectionTable:
         self._epolls = select.epoll(), select.epoll()
         self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
         self._ready_events = view_rows(EpollEvent, bytearray(_MAX_READY_COUNT * EpollEvent.dtype.itemsize))
+        self._received_messages = view_rows(ReceivedMessage, bytearray(ReceivedMessage.dtype.itemsize))
         self._single_handle = np.zeros(1, np.int64)
         self._bios = create_bio(), create_bio()
         self._input_buffer = np.frombuffer(reserve_memory(loops.INPUT_BUFFER_BYTES), np.uint8)
@@ -122,6 +125,7 @@ class ConnectionTable:
         """Take ownership of `listener`, a bound TCP socket."""
         self._listener, self._create_protocol, self._max_connections = listener, create_protocol, max_connections
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, self.is_for_workers)
         listener.setblocking(False)
         listener.listen(_LISTEN_BACKLOG)
         epoll_fd = self.urgent_epoll_fd if self.is_for_workers else self.batch_epoll_fd
@@ -164,7 +168,7 @@ class ConnectionTable:
         self.is_deferred = is_deferred
 
     def poll(self, workers: Sequence[WorkerRow] = _NO_WORKERS) -> None:
-        """Read the ready sockets, except those of `workers` whose read is postponed."""
+        """Read the ready sockets, except those of `workers` whose read is postponed, and date the others' input."""
         self._poll_connections(self.batch_epoll_fd, workers)
 
     def poll_without_accepting(self) -> None:
@@ -206,7 +210,9 @@ class ConnectionTable:
         if has_backlog and epoll_fd == self.batch_epoll_fd:
             self.set_deferred(False)
         for start in range(0, len(handles), loops.MAX_READ_COUNT):
-            events = self._read_sockets(handles[start : start + loops.MAX_READ_COUNT], loops.REPORT_SECONDS_PER_BYTE)
+            events = self._read_sockets(
+                handles[start : start + loops.MAX_READ_COUNT], loops.REPORT_SECONDS_PER_BYTE, workers
+            )
             for event in events:
                 start_cpu_seconds = time.thread_time()
                 if connection := self._handle_event(self._plaintext_buffer, *event):
@@ -231,11 +237,14 @@ class ConnectionTable:
         handles, others, ready_count = loops.poll_connections(epoll_fd, self._ready_events, *tables, time.monotonic())
         return handles, dict(others.tolist()), ready_count
 
-    def _read_sockets(self, handles: Integers, seconds_per_byte: float) -> list[list[int]]:
+    def _read_sockets(
+        self, handles: Integers, seconds_per_byte: float, workers: Sequence[WorkerRow] = _NO_WORKERS
+    ) -> list[list[int]]:
         """Pass the reports on, and return the events."""
-        tables, buffers = (self.rows.rows, self.causes.table.rows), (self._input_buffer, self._plaintext_buffer)
+        tables = self.rows.rows, self.causes.table.rows, workers, self._received_messages
+        buffers = self._input_buffer, self._plaintext_buffer
         events, reports, data = loops.read_connections(
-            handles, *tables, *self._bios, *buffers, seconds_per_byte, time.monotonic()
+            handles, *tables, *self._bios, *buffers, seconds_per_byte, time.monotonic(), time.time()
         )
         if self._worker_input is not None and len(data):
             self._worker_input.receive_reports(reports[0], reports[1], data)

@@ -30,6 +30,7 @@ from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
 from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.prefills import JobRow, predict_chunk_seconds, record_prefill
+from nobleflow.dataplane.read_schedule import ReadSchedule
 from nobleflow.dataplane.tables import (
     INDEX_MASK,
     Table,
@@ -76,6 +77,7 @@ class Ingress(Generic[Worker, Job]):
         self.jobs: Table[JobRow, Job] = Table(JobRow, random)
         self._job_indexes = np.frombuffer(reserve_memory(4 * MAX_WORKERS * MAX_JOBS), np.uint32)
         """By a worker's handle for the job, then by the worker's index. Handles are small, so few pages are used."""
+        self.read_schedule = ReadSchedule(self.workers, self.jobs)
         self.reports = MessageQueue()
         """By the handles of their workers. A report's size must be a multiple of 4."""
         self.read_interval_seconds = 0.0
@@ -125,10 +127,26 @@ def _is_valid_report(words: Words, start: int, end: int) -> bool:
 
 
 @compile_helper
-def _record_liveness(worker: WorkerRow, words: Words, start: int, read_interval_seconds: float, now: float) -> bool:
-    """Apply a report's header, and return whether the worker has made a step."""
+def _bound_wait(worker: WorkerRow, is_last: bool, read_interval_seconds: float, now: float) -> tuple[float, float]:
+    """Return the least and the most seconds for which a report has waited in its socket."""
+    was_postponed = now < worker.next_read_at + read_interval_seconds
+    max_seconds, last_seconds = (1 + was_postponed) * read_interval_seconds, now - worker.arrived_at
+    if not 0 <= last_seconds <= max_seconds + read_interval_seconds:  # Without a timestamp, or if the clock was set.
+        return 0.0, max_seconds
+    return last_seconds, last_seconds if is_last else max(max_seconds, last_seconds)
+
+
+@compile_helper
+def _record_liveness(
+    worker: WorkerRow, words: Words, start: int, is_last: bool, read_interval_seconds: float, now: float
+) -> bool:
+    """Apply a report's header, and return whether the worker has made a step. `is_last` refers to the worker's read."""
     if words[start + 2]:
-        record_echo(worker, get_item(words, start + 2), get_item(words, start + 3) / 1e6, read_interval_seconds, now)
+        min_wait_seconds, max_wait_seconds = _bound_wait(worker, is_last, read_interval_seconds, now)
+        delay_seconds = get_item(words, start + 3) / 1e6 + min_wait_seconds
+        record_echo(worker, get_item(words, start + 2), delay_seconds, max_wait_seconds - min_wait_seconds, now)
+    if is_last:
+        worker.arrived_at = 0.0
     worker.heard_at = now
     expect_report(worker)
     step_count = get_item(words, start) >> 16
@@ -202,7 +220,8 @@ def _parse_reports(
         if not _is_valid_report(words, start, report_end):
             event_count = append_event(events, event_count, IngressEvent.MALFORMED.value, worker.handle, 0)
             continue
-        has_stepped = _record_liveness(worker, words, start, read_interval_seconds, now)
+        is_last = report_index + 1 == len(handles) or handles[report_index + 1] != worker.handle
+        has_stepped = _record_liveness(worker, words, start, is_last, read_interval_seconds, now)
         worker_index, previous_event_count = worker.handle & INDEX_MASK, event_count
         end = start + _REPORT_HEADER_WORDS
         while end < report_end:

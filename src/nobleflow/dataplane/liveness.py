@@ -25,6 +25,8 @@ class WorkerRow(TableRow):
     step_deadline: float
     next_read_at: float
     """A tick before this time leaves the worker's frames in its socket."""
+    arrived_at: float
+    """When the last of the reports that are read but not parsed reached the socket, or 0 if that is unknown."""
     step_count: Int32
     ping_sequence: Int32
     """Of the latest ping."""
@@ -118,14 +120,12 @@ def compute_ping_sequence(now: float) -> int:
 
 
 @compile_helper
-def record_echo(
-    worker: WorkerRow, sequence: int, delay_seconds: float, read_interval_seconds: float, now: float
-) -> None:
+def record_echo(worker: WorkerRow, sequence: int, delay_seconds: float, uncertain_seconds: float, now: float) -> None:
     """Update the mean and deviation as TCP does (RFC 6298), with an outage clipped so that it is not jitter.
 
-    The echo waited for an unknown part of `read_interval_seconds`, or of twice that after a postponed read. So a sample
-    is a range, and its error is the mean's distance from that range. Otherwise a long tick would pass for jitter, and
-    delay the detection of a failure.
+    The echo waited for `delay_seconds` and an unknown part of `uncertain_seconds`. So a sample is a range, and its
+    error is the mean's distance from that range. Otherwise a long tick would pass for jitter, and delay the detection
+    of a failure.
     """
     age_seconds = (compute_ping_sequence(now) - sequence) % _PING_SEQUENCE_MODULUS / _PING_SEQUENCES_PER_SECOND
     if age_seconds > _MAX_PING_AGE_SECONDS or now - age_seconds < worker.pings_valid_since:
@@ -134,9 +134,7 @@ def record_echo(
     if sequence == worker.ping_sequence:
         worker.idle_interval_seconds = worker.requested_idle_interval_seconds
     max_seconds = max(age_seconds - delay_seconds, 0.0)
-    if now < worker.next_read_at + read_interval_seconds:
-        read_interval_seconds *= 2
-    min_seconds = max(max_seconds - read_interval_seconds, 0.0)
+    min_seconds = max(max_seconds - uncertain_seconds, 0.0)
     if worker.has_round_trip_sample:
         seconds = min(max(worker.round_trip_seconds, min_seconds), max_seconds)
         error_seconds = min(seconds - worker.round_trip_seconds, 2 * worker.margin_seconds)

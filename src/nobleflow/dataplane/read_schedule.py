@@ -2,14 +2,54 @@
 
 A read of a worker causes a write to each of its clients, and those two system calls are most of a token's cost. So a
 loaded process reads half of the workers that only decode in even ticks, and the other half in odd ones. A worker whose
-next frame may end a longer wait is read in every tick.
+next frame may end a longer wait is read in every tick. Pings tell the workers when their ticks are, so that they need
+not send a frame for each token.
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 from nobleflow.dataplane.kernels import compile_kernel
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.prefills import JobRow
+from nobleflow.dataplane.tables import INDEX_MASK, Table
+from nobleflow.protocol.worker import SendWindow
+
+_READ_SECONDS = 0.01
+"""A socket that was ready at the tick is read up to this long after it, with the frames that came meanwhile."""
+_MIN_LEAD_SECONDS = 0.008
+_LEAD_DEVIATION_COUNT = 2.5
+"""A window starts this early, so that despite jitter the frame before it arrives in time."""
+
+
+class ReadSchedule:
+    def __init__(self, workers: Table[WorkerRow, Any], jobs: Table[JobRow, Any]) -> None:
+        self.is_alternating = False
+        self.needs_windows = False
+        """The CPU is so full that workers get send windows even while the fleet loses workers."""
+        self._workers = workers
+        self._jobs = jobs
+        self._tick_seconds = self._even_tick_at = 0.0
+
+    def start_tick(self, tick_number: int, due_at: float, tick_seconds: float, now: float) -> None:
+        self._tick_seconds, self._even_tick_at = tick_seconds, due_at - tick_number % 2 * tick_seconds
+        if self.is_alternating:
+            postpone_reads(self._workers.rows, self._jobs.rows, tick_number, tick_seconds, now)
+
+    def build_window(self, worker: WorkerRow, now: float, *, is_losing_workers: bool) -> SendWindow | None:
+        """Return the window for a ping that is sent at `now`. It ends when a frame would miss the worker's tick.
+
+        The tokens that a worker holds are lost with it, which adds half a period to the mean stall of its streams.
+        """
+        period_seconds = 2 * self._tick_seconds
+        lead_seconds = _MIN_LEAD_SECONDS + _LEAD_DEVIATION_COUNT * worker.deviation_seconds
+        duration_seconds = lead_seconds + _READ_SECONDS + worker.deviation_seconds / 2
+        is_useful = self.is_alternating and lead_seconds < self._tick_seconds
+        if not is_useful or (is_losing_workers and not self.needs_windows):
+            return None
+        read_time = self._even_tick_at + (worker.handle & INDEX_MASK) % 2 * self._tick_seconds
+        delay_seconds = (read_time - worker.round_trip_seconds - lead_seconds - now) % period_seconds
+        return SendWindow(period_seconds, delay_seconds, duration_seconds)
 
 
 @compile_kernel

@@ -137,7 +137,7 @@ class Report(Frame):
     """Tokens, progress and the heartbeat in one frame.
 
     It is sent at once for an epoch's first token, a job's last token, a resend, and the start and end of a prefill
-    chunk. Other tokens wait at most `Ping.hold_seconds`.
+    chunk. Other tokens wait at most `Ping.hold_seconds`, or for `Ping.send_window`.
     """
 
     runs: list[JobRun]
@@ -186,12 +186,23 @@ class Welcome(Frame, tag="welcome"):
     """A router of an earlier release would close the connection for a `Preparing`."""
 
 
+class SendWindow(Frame):
+    """Recurs with a period. A token that is generated outside a window may wait until the next one starts."""
+
+    period_seconds: Annotated[float, Meta(ge=0.001, le=60)]
+    delay_seconds: Annotated[float, Meta(ge=0, le=60)]
+    """From the arrival of the `Ping` until a window starts."""
+    duration_seconds: Annotated[float, Meta(ge=0, le=60)]
+
+
 class Ping(Frame, tag="ping"):
     sequence: int
     hold_seconds: float
     """The longest time that a token may wait for more tokens to share its frame."""
     idle_report_interval_seconds: float
     """Replaces REPORT_INTERVAL_SECONDS while the worker has no unfinished job."""
+    send_window: SendWindow | None = None
+    """The router reads this connection only at the end of each window, so earlier frames would arrive no sooner."""
 
 
 class Prepare(Frame, tag="prepare"):

@@ -14,6 +14,7 @@ from nobleflow.protocol.worker import (
     Ping,
     PrefillProgress,
     Report,
+    SendWindow,
 )
 from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS, Generator, Timer, Timers
 from nobleflow.worker.job import Job
@@ -21,6 +22,8 @@ from nobleflow.worker.link import RouterLink
 
 MAX_REPORTED_SECONDS = 3600.0
 MAX_REPORT_RUNS = 32
+_WINDOW_HISTORY_WEIGHT = 0.75
+_UNLIMITED_WINDOW = SendWindow(period_seconds=1.0, delay_seconds=0.0, duration_seconds=1.0)
 
 assert MAX_REPORT_RUNS * 4 * MAX_RUN_TOKENS + 2 * MAX_JOBS * ITEM_HEADER.size < MAX_WORKER_FRAME_BYTES
 
@@ -37,6 +40,8 @@ class Reporter:
         self._clock = clock
         self._timers = timers
         self._hold_seconds = 0.0
+        self._window = _UNLIMITED_WINDOW
+        self._window_start_time = 0.0
         self._idle_interval_seconds = REPORT_INTERVAL_SECONDS
         self._ping_sequence = 0
         self._ping_received_at = 0.0
@@ -50,7 +55,7 @@ class Reporter:
         for job in self._jobs.values():
             job.is_attached = False
             job.reported_prefill_position = 0
-        self._ping_sequence = 0
+        self._ping_sequence, self._window = 0, _UNLIMITED_WINDOW
         self.send_report()
         self.advance_heartbeat()
 
@@ -58,6 +63,7 @@ class Reporter:
         self._ping_sequence = ping.sequence
         self._ping_received_at = self._clock.monotonic()
         self._hold_seconds = ping.hold_seconds
+        self._set_window(ping.send_window, self._ping_received_at)
         idle_interval_seconds = max(REPORT_INTERVAL_SECONDS, ping.idle_report_interval_seconds)
         if idle_interval_seconds != self._idle_interval_seconds:
             self._idle_interval_seconds = idle_interval_seconds
@@ -82,7 +88,12 @@ class Reporter:
     def hold_tokens(self, token_time: float) -> float:
         """Return the time by which the unsent tokens, one of them generated at `token_time`, must be sent."""
         if self._flush_deadline == math.inf:
-            self._flush_deadline = min(token_time + self._hold_seconds, self._reported_at + REPORT_INTERVAL_SECONDS)
+            period_seconds = self._window.period_seconds
+            phase_seconds = (token_time - self._window_start_time) % period_seconds
+            wait_seconds = 0.0 if phase_seconds <= self._window.duration_seconds else period_seconds - phase_seconds
+            self._flush_deadline = min(
+                token_time + max(self._hold_seconds, wait_seconds), self._reported_at + REPORT_INTERVAL_SECONDS
+            )
         return self._flush_deadline
 
     def send_report(self) -> None:
@@ -115,6 +126,14 @@ class Reporter:
         if self._timer is not None:
             self._timer.cancel()
         self._timer, self._timer_due_time = None, math.inf
+
+    def _set_window(self, window: SendWindow | None, received_at: float) -> None:
+        """The start is a moving average, because each ping arrives with its own jitter."""
+        previous_window, self._window = self._window, window or _UNLIMITED_WINDOW
+        start_time, period_seconds = received_at + self._window.delay_seconds, self._window.period_seconds
+        if period_seconds == previous_window.period_seconds:
+            start_time += _WINDOW_HISTORY_WEIGHT * math.remainder(self._window_start_time - start_time, period_seconds)
+        self._window_start_time = start_time
 
     def _send_frame(self, runs: list[JobRun], prefills: list[PrefillProgress]) -> None:
         now = self._reported_at

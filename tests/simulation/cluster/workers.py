@@ -77,6 +77,7 @@ class WorkerLink:
 
     def _arrive_at_router(self, receive, is_close):
         self._unread_input.append(receive)
+        self._arrived_at = self.process.machine.monotonic()
         if self.is_urgent or is_close:
             self.read_socket()
             self.process.core.handle_urgent_input()
@@ -87,7 +88,9 @@ class WorkerLink:
     def worker_handle(self):
         return self._pool_listener.worker_handle if self._pool_listener else 0
 
-    def read_socket(self):
+    def read_socket(self, worker_row=None):
+        if self._unread_input and worker_row is not None and worker_row.handle:
+            worker_row.arrived_at = self._arrived_at
         while self._unread_input:
             self._unread_input.pop(0)()
 

@@ -11,11 +11,13 @@ from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import load as core_load
 from nobleflow.router.core import router_core as core
 from nobleflow.router.core.config import CoreConfig
+from nobleflow.scheduling.policy.losses import LossMonitor
 from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
-from tests.simulation.cluster.timing_checks import MAX_ADDED_SECONDS, check_latency, list_emissions
+from tests.simulation.cluster.timing_checks import COMMIT_SECONDS, MAX_ADDED_SECONDS, check_latency, list_emissions
+from tests.simulation.cluster.workers import MAX_JITTER_SECONDS
 
 ROUND_TRIP_SECONDS = 0.02
 ANSWER_TOKENS = 70
@@ -194,7 +196,34 @@ def loaded_cluster(busy_cluster, monkeypatch):
 def test_loaded_process_reads_a_decoding_worker_in_every_second_tick(loaded_cluster, router_index):
     latency_seconds = measure_latency(loaded_cluster, loaded_cluster.routers[router_index])
 
-    assert 1.5 * TICK_SECONDS < latency_seconds < 2 * TICK_SECONDS + 0.005
+    assert 1.5 * TICK_SECONDS < latency_seconds < 2 * TICK_SECONDS + COMMIT_SECONDS + MAX_JITTER_SECONDS
+
+
+def count_reports(cluster, monkeypatch):
+    """Return the number of reports for each token of one answer."""
+    reporter, send_times = cluster.workers[0].agent._reporter, []
+
+    def record_and_send(*arguments, send_frame=reporter._send_frame):
+        send_times.append(cluster.events.now)
+        send_frame(*arguments)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(reporter, "_send_frame", record_and_send)
+        latency_seconds = measure_latency(cluster, cluster.routers[0])
+    assert latency_seconds < 2 * TICK_SECONDS + COMMIT_SECONDS + MAX_JITTER_SECONDS
+    return len(send_times) / ANSWER_TOKENS
+
+
+def test_worker_sends_in_phase_unless_the_fleet_loses_workers_and_the_cpu_is_free(loaded_cluster, monkeypatch):
+    loaded_cluster.advance_time(15)
+    assert count_reports(loaded_cluster, monkeypatch) < 0.6
+
+    monkeypatch.setattr(LossMonitor, "update_alarm", lambda *_: True)
+    loaded_cluster.advance_time(1)
+    assert count_reports(loaded_cluster, monkeypatch) > 1
+
+    report_utilization(loaded_cluster, 0.8)
+    assert count_reports(loaded_cluster, monkeypatch) < 0.6
 
 
 def test_first_token_of_a_loaded_process_waits_for_one_tick(loaded_cluster):

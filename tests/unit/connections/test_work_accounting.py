@@ -23,7 +23,9 @@ class CpuClock:
 def cpu_clock(monkeypatch):
     clock, start_time = CpuClock(), time.monotonic()
     monkeypatch.setattr(time, "thread_time", lambda: clock.seconds)
-    table_clock = SimpleNamespace(thread_time=time.thread_time, monotonic=lambda: start_time + clock.seconds)
+    table_clock = SimpleNamespace(
+        time=time.time, thread_time=time.thread_time, monotonic=lambda: start_time + clock.seconds
+    )
     monkeypatch.setattr("nobleflow.connections.table.time", table_clock)
     monkeypatch.setattr(batch_budget, "time", table_clock)
     monkeypatch.setattr(batch_budget, "STARTUP_SECONDS", 0)

@@ -146,6 +146,24 @@ def test_kernel_and_reference_decoder_refuse_the_same_reports(values):
 
 
 @pytest.mark.parametrize("round_trip_seconds", [0.01, 0.05, 0.11, 0.3])
+@pytest.mark.parametrize("clock_step_seconds", [0, -5, 5])
+def test_arrival_times_make_the_round_trip_exact_unless_the_clock_was_set(round_trip_seconds, clock_step_seconds):
+    registry, tick_seconds = Registry(), 0.1
+    registry.ingress.read_interval_seconds = tick_seconds
+    for sent_at in range(10, 70):
+        report = Report([], 0, 0.0, ping_sequence=compute_ping_sequence(sent_at), ping_delay_seconds=0.001)
+        arrived_at = sent_at + round_trip_seconds + report.ping_delay_seconds
+        is_echo_last = sent_at % 3 > 0
+        registry.worker.arrived_at = arrived_at + 0.02 * (not is_echo_last) + clock_step_seconds
+        reports = [report] if is_echo_last else [report, Report([], 0, 0.0)]
+        registry.receive_reports(*reports, now=sent_at + (round_trip_seconds + 0.021) // 0.1 * 0.1 + tick_seconds)
+
+    tolerance_seconds = tick_seconds / 2 if clock_step_seconds else 0.001
+    assert registry.worker.round_trip_seconds == pytest.approx(round_trip_seconds, abs=tolerance_seconds)
+    assert registry.worker.margin_seconds == MIN_MARGIN_SECONDS
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.01, 0.05, 0.11, 0.3])
 def test_wait_for_the_tick_is_not_taken_for_jitter(round_trip_seconds):
     registry, random, tick_seconds = Registry(), Random(1), 0.06
     registry.ingress.read_interval_seconds = tick_seconds

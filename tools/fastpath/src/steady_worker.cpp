@@ -17,6 +17,13 @@ uint32_t convert_to_microseconds(double seconds) {
   return std::nearbyint(std::clamp(seconds, 0.0, kMaxReportedSeconds) * 1e6);
 }
 
+double compute_hold_seconds(const ReportPolicy& policy, double token_time) {
+  const double period_seconds = policy.window_period_seconds, seconds = token_time - policy.window_start_time;
+  const double phase_seconds = seconds - period_seconds * std::floor(seconds / period_seconds);
+  const double wait_seconds = phase_seconds <= policy.window_duration_seconds ? 0 : period_seconds - phase_seconds;
+  return std::max(policy.hold_seconds, wait_seconds);
+}
+
 template <typename Value>
 void append_values(std::string& message, const Value* values, size_t count = 1) {
   message.append(reinterpret_cast<const char*>(values), count * sizeof(Value));
@@ -42,9 +49,15 @@ SteadyWorker::SteadyWorker(std::shared_ptr<TimerGroup> timers, MessageSender sen
   schedule_report();
 }
 
-void SteadyWorker::handle_ping(uint32_t sequence) {
+void SteadyWorker::handle_ping(uint32_t sequence, double window_period_seconds, double window_start_time,
+                               double window_duration_seconds) {
+  stop();
+  policy_.window_period_seconds = window_period_seconds;
+  policy_.window_start_time = window_start_time;
+  policy_.window_duration_seconds = window_duration_seconds;
   state_.reporter.ping_sequence = sequence;
   state_.reporter.ping_received_at = timers_->get_time();
+  schedule_report();
 }
 
 void SteadyWorker::stop() {
@@ -64,8 +77,8 @@ SteadyWorker::Event SteadyWorker::advance_state(State& state) const {
     state.step_end_time += steps_.step_seconds;
     ++state.completed_step_count;
     if (reporter.flush_deadline == kInfinity) {
-      reporter.flush_deadline =
-          std::min(time + policy_.hold_seconds, reporter.reported_at + policy_.max_flush_interval_seconds);
+      reporter.flush_deadline = std::min(time + compute_hold_seconds(policy_, time),
+                                         reporter.reported_at + policy_.max_flush_interval_seconds);
     }
     return {.time = time, .is_step = true, .sends_report = state.step_end_time >= reporter.flush_deadline};
   }

@@ -26,6 +26,9 @@ struct ReportPolicy {
   double max_flush_interval_seconds;
   double heartbeat_interval_seconds;
   double timer_resolution_seconds;
+  double window_period_seconds;
+  double window_start_time;
+  double window_duration_seconds;
 };
 
 struct StepPlan {
@@ -59,7 +62,8 @@ class SteadyWorker {
   SteadyWorker(const SteadyWorker&) = delete;
   SteadyWorker& operator=(const SteadyWorker&) = delete;
 
-  void handle_ping(uint32_t sequence);
+  void handle_ping(uint32_t sequence, double window_period_seconds, double window_start_time,
+                   double window_duration_seconds);
   // Brings the state up to date for the getters.
   void stop();
 
@@ -98,7 +102,7 @@ class SteadyWorker {
 
   std::shared_ptr<TimerGroup> timers_;
   MessageSender sender_;
-  const ReportPolicy policy_;
+  ReportPolicy policy_;
   const StepPlan steps_;
   State state_;
   std::vector<SteadyJob> jobs_;

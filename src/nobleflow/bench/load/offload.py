@@ -98,9 +98,17 @@ class LendingGenerator(SimulatedGenerator):
 
 
 class LendingReporter(Reporter):
-    def has_settings_of(self, ping: Ping) -> bool:
+    def pass_ping(self, ping: Ping, steady_worker: SteadyWorker) -> bool:
+        """Return False if `ping` changes a setting that `steady_worker` cannot."""
         idle_interval_seconds = max(REPORT_INTERVAL_SECONDS, ping.idle_report_interval_seconds)
-        return ping.hold_seconds == self._hold_seconds and idle_interval_seconds == self._idle_interval_seconds
+        if ping.hold_seconds != self._hold_seconds or idle_interval_seconds != self._idle_interval_seconds:
+            return False
+        self._set_window(ping.send_window, self._clock.monotonic())
+        window = self._window
+        steady_worker.handle_ping(
+            ping.sequence, window.period_seconds, self._window_start_time, window.duration_seconds
+        )
+        return True
 
     def lend_state(self) -> tuple[ReporterState, ReportPolicy]:
         state = ReporterState(
@@ -109,7 +117,13 @@ class LendingReporter(Reporter):
         heartbeat_interval_seconds = self._get_heartbeat_time() - self._reported_at
         self.close()
         return state, ReportPolicy(
-            self._hold_seconds, REPORT_INTERVAL_SECONDS, heartbeat_interval_seconds, TIMER_RESOLUTION_SECONDS
+            self._hold_seconds,
+            REPORT_INTERVAL_SECONDS,
+            heartbeat_interval_seconds,
+            TIMER_RESOLUTION_SECONDS,
+            self._window.period_seconds,
+            self._window_start_time,
+            self._window.duration_seconds,
         )
 
     def recall_state(self, state: ReporterState) -> None:
@@ -156,10 +170,7 @@ class Offloader:
 
     def echo_ping(self, ping: Ping) -> bool:
         """Return False if the agent must handle `ping`."""
-        if self._steady_worker is None or not self._reporter.has_settings_of(ping):
-            return False
-        self._steady_worker.handle_ping(ping.sequence)
-        return True
+        return self._steady_worker is not None and self._reporter.pass_ping(ping, self._steady_worker)
 
     def _is_steady(self) -> bool:
         """Return whether the next report can hold only a few runs of each streaming job."""

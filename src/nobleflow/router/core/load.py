@@ -7,6 +7,8 @@ from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
 _LOADED_STREAM_COUNT = 256
+SEND_WINDOW_UTILIZATION = 0.65
+"""Above it, workers hold tokens for their send windows even while the fleet loses workers."""
 _LONG_TICK_START_UTILIZATION = 0.85
 _LONG_TICK_END_UTILIZATION = 0.66
 """A long tick saves about a sixth, so it ends when the usual one would stay just below the first value."""

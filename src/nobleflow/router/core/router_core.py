@@ -17,7 +17,6 @@ from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.liveness import WorkerRow
-from nobleflow.dataplane.read_schedule import postpone_reads
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.journal.consensus.fences import CONFIRMATION_LIFETIME_SECONDS, LEDGER_TIMEOUT_SECONDS
@@ -37,6 +36,7 @@ from nobleflow.router.core.config import CoreConfig
 from nobleflow.router.core.drain import Drain
 from nobleflow.router.core.forwarding import ForwardedBatch, Forwarder
 from nobleflow.router.core.load import (
+    SEND_WINDOW_UTILIZATION,
     LoadShedder,
     compute_batching_share,
     compute_hold_share,
@@ -227,7 +227,7 @@ class RouterCore:
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
-        self._is_secret_missing = self._alternates_reads = False
+        self._is_secret_missing = False
         self._is_reply_scheduled = False
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
@@ -495,10 +495,7 @@ class RouterCore:
         self._pacer.start_tick(self._ticks.tick_seconds, now)
         if tick_seconds := self._ticks.tick_seconds:
             ingress = self._sessions.ingress
-            if self._alternates_reads:
-                postpone_reads(
-                    ingress.workers.rows, ingress.jobs.rows, self._ticks.get_tick_number(), tick_seconds, now
-                )
+            ingress.read_schedule.start_tick(*self._ticks.find_running_tick(), tick_seconds, now)
             self._host.read_worker_sockets(ingress.workers.rows)
         self._registry.parse_reports()
         self._deliver_local_messages()
@@ -536,7 +533,9 @@ class RouterCore:
         self._ticks.tick_seconds = compute_tick_share(share) * self._config.max_flush_interval_seconds
         if self._shedder.needs_long_tick:
             self._ticks.tick_seconds = compute_long_tick(self._ticks.tick_seconds, hold_seconds)
-        self._alternates_reads = needs_alternating_reads(stream_count, self._ticks.tick_seconds, hold_seconds)
+        schedule = self._sessions.ingress.read_schedule
+        schedule.is_alternating = needs_alternating_reads(stream_count, self._ticks.tick_seconds, hold_seconds)
+        schedule.needs_windows = self._shedder.utilization > SEND_WINDOW_UTILIZATION
         self._sessions.ingress.read_interval_seconds = self._ticks.tick_seconds
         self._host.defer_worker_reads(self._ticks.tick_seconds > 0)
         self._ticks.request_flush()

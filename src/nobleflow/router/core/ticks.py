@@ -125,9 +125,10 @@ class TickSchedule:
     def get_tick_time(self) -> float:
         return self._clock.monotonic() + self._clock_offset_seconds
 
-    def get_tick_number(self) -> int:
-        """Return the number of the running tick. `tick_seconds` must not be 0."""
-        return floor(self.get_tick_time() / self.tick_seconds + _EARLY_SHARE)
+    def find_running_tick(self) -> tuple[int, float]:
+        """Return its number, and the monotonic time at which it was due. `tick_seconds` must not be 0."""
+        number = floor(self.get_tick_time() / self.tick_seconds + _EARLY_SHARE)
+        return number, number * self.tick_seconds - self._clock_offset_seconds
 
     def record_frame(self, sender_id: ProcessId, peer_time: TickTime, messages: Iterable[object]) -> None:
         self._clock_offset_seconds = max(self._clock_offset_seconds, peer_time.seconds - self._clock.monotonic())
