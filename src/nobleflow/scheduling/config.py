@@ -11,6 +11,8 @@ Share = Annotated[float, Meta(ge=0, le=0.5)]
 
 REATTACHMENT_TIMEOUT_SECONDS = 3.0
 """How long a worker may take to reach the stream's leader after a router fault."""
+LATE_ACCEPTANCE_SECONDS = 6.0
+"""How long a worker may take to accept a stream that another has failed. One more attempt fits into the search."""
 
 DetectionSeconds = Annotated[float, Meta(gt=0, le=4)]
 """Detection and the search together must end within 15 s of a loss."""

@@ -513,3 +513,22 @@ def test_standby_that_was_stopped_at_its_new_router_is_not_promoted():
     stream.receive_report(new_registry_id, report, core._clock.monotonic())
 
     assert standby.condition == "detached"
+
+
+@pytest.mark.usefixtures("single_pool")
+@pytest.mark.parametrize("frees_slot", [True, False])
+def test_handoff_in_a_busy_pool_waits_some_seconds_before_it_takes_a_far_slower_worker(monkeypatch, frees_slot):
+    monkeypatch.setattr("nobleflow.scheduling.slots.allocator._BUSY_POOL_SLOT_COUNT", 1)
+    cluster = create_cluster(worker_count=3, warm_standbys="never", slot_count=1)
+    client, worker = start_stream(cluster, prompt_length=2000)
+    other_workers = [start_stream(cluster, token_count=1, prompt_length=20)[1] for _ in range(2)]
+    slow_worker = cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=400)
+    cluster.advance_time(0.3)
+
+    worker.drop()
+    cluster.advance_time(3)
+    if frees_slot:
+        other_workers[0].generator.slowdown_factor = 0.1
+    _, second = finish_stream(cluster, client)[:2]
+
+    assert second.worker_id == (other_workers[0] if frees_slot else slow_worker).worker_id

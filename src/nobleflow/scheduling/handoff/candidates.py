@@ -137,9 +137,10 @@ class Candidates:
                 self.stop_job(job)
             else:
                 if not job.is_prepared:
-                    job.send_prepare(now)
+                    job.send_prepare(now, follows_failure=self.attempts.failure_count > 0)
                 if job.is_unanswered(now):
                     self.attempts.record_failure(job.worker_id)
+                    job.report_late_acceptance(now)
                 if job.decodes != decodes_early:
                     job.send_extend(now, decodes=decodes_early)
 
@@ -190,7 +191,8 @@ class Candidates:
         """Start the search, or continue it if `query` is unchanged."""
         if query != self._query or (self.is_search_exhausted(now) and self.attempts.clear_exclusions()):
             self._query, self._searched_since = query, now
-            self._context.acquirer.start_acquisition(self.build_slot_request(query, primary), seeker, now)
+            request, stalled_since = self.build_slot_request(query, primary), self._stream.last_token_at or -inf
+            self._context.acquirer.start_acquisition(request, seeker, now, stalled_since=stalled_since)
 
     def retry_primary(self, primary: JobProxy, now: float) -> None:
         """`primary` has failed. Nobody has replaced its worker, which may have restarted, so it is the last resort."""

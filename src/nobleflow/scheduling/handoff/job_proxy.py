@@ -14,6 +14,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.protocol.worker import ClaimResult, compute_tokenization_timeout
+from nobleflow.scheduling.config import LATE_ACCEPTANCE_SECONDS
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
@@ -131,6 +132,8 @@ class JobProxy:
     _accept_deadline: float = inf
     _preparation_deadline: float = inf
     """Replaces both deadlines for acceptance once the worker says that it is preparing."""
+    _report_timeout_at: float = inf
+    """The usual deadline for acceptance, if the job is kept beyond it."""
     _assigned_at: float = -inf
     _assigned_connection_number: int | None = None
     _grant: Grant | None = None
@@ -280,13 +283,17 @@ class JobProxy:
 
     # Commands. They carry only committed tokens, which every later prefix extends.
 
-    def send_prepare(self, now: float) -> None:
+    def send_prepare(self, now: float, *, follows_failure: bool = False) -> None:
+        """If another worker has failed the stream, all may be slow, so this one gets longer to accept."""
         stream = self._stream
         request = stream.request.generation_request
         transfer_seconds = len(request) / _PREPARE_BYTES_PER_SECOND
         self.is_prepared = True
         self._accept_deadline = now + transfer_seconds + _ACCEPT_SECONDS
-        self.deadline = now + transfer_seconds + _DEADLINE_MARGIN_SECONDS * self._outbox.timeout_factor
+        timeout_seconds = _DEADLINE_MARGIN_SECONDS * self._outbox.timeout_factor
+        self.deadline = now + transfer_seconds + timeout_seconds
+        if follows_failure and timeout_seconds < LATE_ACCEPTANCE_SECONDS:
+            self._report_timeout_at, self.deadline = self.deadline, now + transfer_seconds + LATE_ACCEPTANCE_SECONDS
         download_seconds = (len(request) + 4 * stream.next_offset) / _MIN_DOWNLINK_BYTES_PER_SECOND
         preparation_seconds = download_seconds + compute_tokenization_timeout(len(request))
         self._preparation_deadline = now + preparation_seconds + _ACCEPT_SECONDS
@@ -352,6 +359,12 @@ class JobProxy:
         """Tell the worker's registry, unless a router may be the cause."""
         if not (self.was_delayed or self.detect_router_delay(now)):
             self._send(ReportTimeout(self.worker_id, cause))
+
+    def report_late_acceptance(self, now: float) -> None:
+        """The job is kept, but its worker must not escape a quarantine by that."""
+        if now > self._report_timeout_at and not self.is_preparing:
+            self._report_timeout_at = inf
+            self.report_timeout("no_progress", now)
 
     def send_release(self) -> None:
         self._send(ReleaseJob(self._stream.receipt, self.worker_id))

@@ -29,6 +29,11 @@ _OFFER_TIMEOUT_SECONDS = 0.15
 _DENIAL_MEMORY_SECONDS = CYCLE_SECONDS
 """A pool that was full or did not answer gets no request of that priority until gossip can have a newer load."""
 _COMPARED_POOL_COUNT = 4
+_SELECTIVE_SECONDS = 6.0
+"""Until its stream has stalled for this long, a handoff declines a slow slot in a busy pool.
+
+Prefill queues shorten meanwhile, and better slots become free. See journal/mass-loss.md.
+"""
 
 
 class SlotSeeker(Protocol):
@@ -46,6 +51,7 @@ class _Acquisition:
     seeker: SlotSeeker
     handle_denials: DenialHandler | None
     started_at: float
+    selective_until: float
     denials: dict[ProcessId, Denial | None] = field(default_factory=dict)
     """The pools that this round has asked, with None until they answer."""
     awaited_ids: set[ProcessId] = field(default_factory=set)
@@ -64,7 +70,13 @@ class SlotAcquirer:
         self._has_queued_acquisitions = False
 
     def start_acquisition(
-        self, request: RequestSlot, seeker: SlotSeeker, now: float, handle_denials: DenialHandler | None = None
+        self,
+        request: RequestSlot,
+        seeker: SlotSeeker,
+        now: float,
+        handle_denials: DenialHandler | None = None,
+        *,
+        stalled_since: float = -inf,
     ) -> None:
         """Replace the stream's acquisition, if any, and continue its round.
 
@@ -73,7 +85,7 @@ class SlotAcquirer:
         """
         previous = self.cancel_acquisition(request.receipt)
         policy, pool = POLICIES[request.priority], self._directory.find_local_pool(request.pool_key)
-        acquisition = _Acquisition(request, policy, seeker, handle_denials, now)
+        acquisition = _Acquisition(request, policy, seeker, handle_denials, now, stalled_since + _SELECTIVE_SECONDS)
         if previous:
             acquisition.started_at, acquisition.denials = previous.started_at, previous.denials
         self.acquisitions[request.receipt] = acquisition
@@ -131,7 +143,8 @@ class SlotAcquirer:
                 self._advance(acquisition, now)
 
     def _advance(self, acquisition: _Acquisition, now: float) -> None:
-        if acquisition.request.is_stalling and now - acquisition.started_at > EXHAUSTION_SECONDS:
+        selective_until = max(acquisition.started_at + EXHAUSTION_SECONDS, acquisition.selective_until)
+        if acquisition.request.is_stalling and now > selective_until:
             acquisition.request = replace(acquisition.request, avoids_contention=False)
         request, policy, local_id = acquisition.request, acquisition.policy, self._outbox.local_id
         grant_slot = self._allocator.grant_slot

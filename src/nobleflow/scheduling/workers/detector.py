@@ -9,7 +9,7 @@ from math import inf
 
 from nobleflow.dataplane.liveness import MAX_MARGIN_SECONDS, expect_report, expect_step, update_margin
 from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS
-from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
+from nobleflow.scheduling.config import LATE_ACCEPTANCE_SECONDS, REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.policy.gaps import MIN_GAP_SECONDS
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.job import Job
@@ -122,7 +122,9 @@ class FailureDetector:
         late_seconds = now - progress_at - self._config.progress_timeout_seconds
         if late_seconds <= 0 or not job.expects_progress:
             return False
-        return not job.is_accepted or late_seconds > worker.predict_longest_step_seconds()
+        if not job.is_accepted:  # Its leader stops it sooner if it is the stream's first attempt.
+            return now - progress_at > LATE_ACCEPTANCE_SECONDS
+        return late_seconds > worker.predict_longest_step_seconds()
 
     def _check_decode_speed(self, step_seconds: float | None, now: float) -> None:
         worker, was_slow, slow_step_seconds = self._worker, self._worker.is_slow, self._jobs.pool.slow_step_seconds
