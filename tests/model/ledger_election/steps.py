@@ -44,6 +44,8 @@ class Node(NamedTuple):
     """Or promoting, primary or standby."""
     timeline: Timeline | None = None
     """Of the role."""
+    sample: PrimarySample | None = None
+    """The last one, or the one that a new primary starts from."""
     replaced_disk: Disk | None = None
 
 
@@ -61,9 +63,10 @@ class State(NamedTuple):
 def build_initial_state(bounds: Bounds) -> State:
     disk = Disk((Timeline(1), Timeline(2, 0, "term_first")), ("promotion",))
     voters = [Voter(name=str(index), attempt_id=str(index), term=2, min_rank=LOWEST_RANK) for index in INDEXES]
-    voters[0] = replace(voters[0], sample=PrimarySample(measure_disk(disk), ("1", "2")))
-    nodes = (Node(voter, disk, "primary" if voter.sample else "standby", disk.history[-1]) for voter in voters)
-    return exchange_heartbeats(State(tuple(nodes), bounds))
+    sample = election.advance_sample(PrimarySample(measure_disk(disk), LOWEST_RANK), 1, voters[1:])
+    primary = Node(replace(voters[0], sample=sample), disk, "primary", disk.history[-1], sample)
+    standbys = (Node(voter, disk, "standby", disk.history[-1]) for voter in voters[1:])
+    return exchange_heartbeats(State((primary, *standbys), bounds))
 
 
 def measure_disk(disk: Disk | None) -> ReadableCopy | EmptyCopy:
@@ -133,7 +136,7 @@ def _spend_budget(state: State, name: str) -> State:
 def _detach_node(state: State, index: int) -> State:
     node = state.nodes[index]
     fields = {"copy": measure_disk(node.disk), "sample": None, "is_reluctant": node.role == "primary"}
-    return _update_node(state, index, fields, role="detached", timeline=None)
+    return _update_node(state, index, fields, role="detached", timeline=None, sample=None)
 
 
 def list_steps(state: State) -> Iterator[tuple[str, State]]:
@@ -143,9 +146,10 @@ def list_steps(state: State) -> Iterator[tuple[str, State]]:
         primary = election.find_primary(voter, peers)
         if node.role == "promoting":
             disk = Disk((*node.disk.history, node.timeline), (*node.disk.records, "promotion"))
+            sample = PrimarySample(measure_disk(disk), measure_disk(node.disk).rank)
             yield (
                 f"{index} is promoted",
-                _update_node(state, index, {"min_rank": LOWEST_RANK}, role="primary", disk=disk),
+                _update_node(state, index, {"min_rank": LOWEST_RANK}, role="primary", disk=disk, sample=sample),
             )
         elif node.timeline and node.timeline.number != voter.term:
             if (
@@ -158,8 +162,8 @@ def list_steps(state: State) -> Iterator[tuple[str, State]]:
                 yield f"{index} detaches", _detach_node(state, index)
         elif node.role == "primary":
             if not voter.sample or voter.sample.attempt_ids != voter.peer_attempt_ids:
-                sample = PrimarySample(measure_disk(node.disk), voter.peer_attempt_ids)
-                yield f"{index} samples", _update_node(state, index, {"sample": sample})
+                sample = election.advance_sample(node.sample, len(node.disk.records), peers)
+                yield f"{index} samples", _update_node(state, index, {"sample": sample}, sample=sample)
         elif node.role == "standby":
             if not primary and not voter.needs_primary:
                 yield f"{index} misses the primary", _update_node(state, index, {"needs_primary": True})
@@ -170,7 +174,7 @@ def list_steps(state: State) -> Iterator[tuple[str, State]]:
                 f"{index} wins term {voter.term}",
                 _update_node(state, index, fields, role="promoting", timeline=timeline),
             )
-        elif primary and voter.min_rank is not None:
+        elif primary and (election.is_admitted(voter, primary.sample) or _skips_admission(state, voter)):
             yield from _list_follower_steps(state, index, primary)
     for primary, index in list_replication_pairs(state):
         if (position := len(state.nodes[index].disk.records)) < len(primary.disk.records):
@@ -183,6 +187,10 @@ def list_steps(state: State) -> Iterator[tuple[str, State]]:
         delivered = state.queued_heartbeats - queued
         label = f"link {link} {'delivers' if delivered else 'recovers'}"
         yield label, state._replace(held_heartbeats=held | delivered, queued_heartbeats=queued)
+
+
+def _skips_admission(state: State, voter: Voter) -> bool:
+    return state.remaining.weakening == "unlisted_standby" and voter.min_rank is not None
 
 
 def _list_follower_steps(state: State, index: int, primary: Voter) -> Iterator[tuple[str, State]]:
@@ -254,6 +262,6 @@ def _list_restarts(state: State, index: int) -> Iterator[tuple[str, State]]:
         voter = Voter(
             name=str(index), attempt_id=node.voter.attempt_id + "'", copy=measure_disk(disk), min_rank=min_rank
         )
-        restarted = _update_node(state, index, voter=voter, disk=disk, role="detached", timeline=None)
+        restarted = _update_node(state, index, voter=voter, disk=disk, role="detached", timeline=None, sample=None)
         label = f"{index} restarts with {disk and disk.records}"
         yield label, restarted._replace(held_heartbeats=held, unreliable_index=unreliable_index)

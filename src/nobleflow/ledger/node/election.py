@@ -43,9 +43,15 @@ class Vote(Struct, frozen=True):
 
 
 class PrimarySample(Struct, frozen=True):
+    """A node may attach only after a sample has listed its attempt."""
+
     copy: ReadableCopy
-    attempt_ids: tuple[str, ...]
+    inherited_rank: Rank
+    """That of the primary's vote. It covers every commit of the earlier terms."""
+    attempt_ids: tuple[str, ...] = ()
     """The peers that had started before `copy.wal_position` was read."""
+    first_attempts: tuple[tuple[str, str], ...] = ()
+    """Each peer's name, and the first of its attempts that this term has listed. No earlier one has attached."""
 
 
 class Voter(Struct, frozen=True, kw_only=True):
@@ -87,6 +93,21 @@ def has_won(own: Voter, peers: Sequence[Voter]) -> bool:
     """Return whether this node must promote its server for `own.term`."""
     votes = _collect_votes(own, peers)
     return bool(votes and own.vote and own.vote.copy == own.copy and _find_winner(votes, own.term) == own.name)
+
+
+def advance_sample(sample: PrimarySample, wal_position: int, peers: Sequence[Voter]) -> PrimarySample:
+    """`peers` must have been listed before `wal_position` was read."""
+    first_attempts = {peer.name: peer.attempt_id for peer in peers} | dict(sample.first_attempts)
+    return PrimarySample(
+        replace(sample.copy, wal_position=wal_position),
+        sample.inherited_rank,
+        tuple(peer.attempt_id for peer in peers),
+        tuple(sorted(first_attempts.items())),
+    )
+
+
+def is_admitted(own: Voter, sample: PrimarySample) -> bool:
+    return own.min_rank is not None and own.attempt_id in sample.attempt_ids
 
 
 def close_ballot(own: Voter) -> Voter:
@@ -216,5 +237,8 @@ def _learn_min_rank(own: Voter, peers: Sequence[Voter]) -> Voter:
     primary = find_primary(own, peers)
     if own.min_rank is not None or own.copy is None or not (primary and primary.sample):
         return own
-    is_ready = own.attempt_id in primary.sample.attempt_ids and not has_conflict(own.copy, primary.sample.copy)
-    return replace(own, min_rank=primary.sample.copy.rank) if is_ready else own
+    sample = primary.sample
+    if own.attempt_id not in sample.attempt_ids or has_conflict(own.copy, sample.copy):
+        return own
+    is_first_attempt = (own.name, own.attempt_id) in sample.first_attempts
+    return replace(own, min_rank=sample.inherited_rank if is_first_attempt else sample.copy.rank)

@@ -10,6 +10,8 @@ MAX_REPLAY_LAG_SECONDS = 5.0
 MAX_ROUND_TRIP_SECONDS = 0.3
 
 _SLOW_SAMPLE_COUNT = 8
+_SLOW_LINK_SAMPLE_COUNT = 4
+"""Each round trip is already the least of the last second."""
 
 
 class LagDetector:
@@ -23,7 +25,7 @@ class LagDetector:
 
     @property
     def has_slow_links(self) -> bool:
-        return self._slow_link_sample_count >= _SLOW_SAMPLE_COUNT
+        return self._slow_link_sample_count >= _SLOW_LINK_SAMPLE_COUNT
 
     def record_positions(self, position: int, standby_positions: Mapping[str, tuple[int, int]]) -> None:
         """`standby_positions` has the flushed and the replayed position of each streaming standby."""

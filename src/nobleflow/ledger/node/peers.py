@@ -34,11 +34,18 @@ class Heartbeat(Struct, kw_only=True):
     status: NodeStatus
     requests_handover: bool = False
     """The primary of `voter.term` commits nothing for its clients."""
+    is_stopping: bool = False
+    """The primary is shutting its server down cleanly."""
+    has_final_wal: bool = False
+    """This standby has received all WAL of that primary, so the election need not wait for the other."""
     streaming_standbys: dict[str, bool] = {}
     """From the primary, by name: whether the standby is slow."""
     send_time: float = 0.0
     clock_offsets: dict[str, float] = {}
     """By attempt id: the time of a heartbeat's arrival minus its `send_time`. Two opposite ones sum to a round trip."""
+
+    def get_urgent_fields(self) -> tuple[object, ...]:
+        return self.voter, self.requests_handover, self.is_stopping, self.has_final_wal, self.status.has_silent_server
 
 
 _decode_heartbeat = msgspec.msgpack.Decoder(Heartbeat).decode
@@ -113,5 +120,5 @@ class PeerLink:
 
     def _set_heartbeat(self, heartbeat: Heartbeat | None) -> None:
         previous, self.heartbeat = self.heartbeat, heartbeat
-        if (previous and previous.voter) != (heartbeat and heartbeat.voter):
+        if (previous and previous.get_urgent_fields()) != (heartbeat and heartbeat.get_urgent_fields()):
             self._handle_change()

@@ -22,6 +22,7 @@ from nobleflow.ledger.node.election import (
     find_primary,
     has_conflict,
     has_won,
+    is_admitted,
 )
 from nobleflow.ledger.node.history import read_history
 from nobleflow.ledger.node.launcher import Launcher, ServerError
@@ -103,7 +104,15 @@ class Replication:
         self._exchange.update_voter(needs_primary=False, copy=None)
         if isinstance(self._role, PrimaryRole):
             await self._server.write_checkpoint()
+            await self._stop_primary()
         await self._server.stop()
+
+    async def _stop_primary(self) -> None:
+        self._exchange.heartbeat.is_stopping = True
+        self._exchange.send_heartbeat()
+        await self._server.stop()
+        self._exchange.heartbeat.is_stopping = False
+        self._exchange.update_voter(sample=None, is_reluctant=True)
 
     async def _request_handover(self) -> None:
         if isinstance(self._role, PrimaryRole):
@@ -118,14 +127,14 @@ class Replication:
             role = self._role
             await self._run_step()
             if self._role is role:
-                is_healthy = (
-                    self._status.role in ("primary", "synchronous_standby") and not self._status.has_silent_peer
-                )
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(
-                        _STEP_INTERVAL_SECONDS if is_healthy else _UNHEALTHY_STEP_INTERVAL_SECONDS
-                    ):
+                    async with asyncio.timeout(self._get_step_interval()):
                         await self._exchange.has_changed.wait()
+
+    def _get_step_interval(self) -> float:
+        serving_count = sum(not heartbeat.is_stopping for heartbeat in self._exchange.list_heartbeats())
+        is_healthy = self._status.role in ("primary", "synchronous_standby") and serving_count == MEMBER_COUNT - 1
+        return _STEP_INTERVAL_SECONDS if is_healthy else _UNHEALTHY_STEP_INTERVAL_SECONDS
 
     async def _run_step(self) -> None:
         role, own, peers = self._role, self._exchange.voter, self._exchange.list_peers()
@@ -168,7 +177,7 @@ class Replication:
 
     async def _leave_role(self) -> None:
         role, heartbeat = self._role, self._exchange.heartbeat
-        heartbeat.requests_handover, heartbeat.streaming_standbys = False, {}
+        heartbeat.requests_handover, heartbeat.has_final_wal, heartbeat.streaming_standbys = False, False, {}
         self._status.has_stalled_primary = self._status.is_slow_standby = False
         self._report_waiting(None)
         if isinstance(role, CloneRole):
@@ -178,8 +187,7 @@ class Replication:
         self._role = None
         self._begin_change()
         if isinstance(role, PrimaryRole):
-            await self._server.stop()
-            self._exchange.update_voter(sample=None, is_reluctant=True)
+            await self._stop_primary()
             self._publish_copy(await self._server.start())
         elif copy := await self._server.detach():
             self._publish_copy(copy)
@@ -188,13 +196,13 @@ class Replication:
 
     async def _promote_server(self) -> None:
         own = self._exchange.voter
-        assert own.ballot, own
+        assert own.ballot and isinstance(own.copy, ReadableCopy), own
         is_restore = len(own.ballot.attempt_ids) == MEMBER_COUNT and self._config.single_copy_file.exists()
         self._begin_change()
         self._has_served = True
         copy = await self._server.promote(own.ballot.term, is_restore=is_restore)
         logger.warning("server promoted", extra={"term": copy.timeline, "wal_position": copy.wal_position})
-        self._enter_role(PrimaryRole(self._config, self._exchange, self._server, copy))
+        self._enter_role(PrimaryRole(self._config, self._exchange, self._server, PrimarySample(copy, own.copy.rank)))
         self._exchange.update_voter(min_rank=LOWEST_RANK)
 
     async def _run_primary_step(self, role: PrimaryRole) -> None:
@@ -205,7 +213,9 @@ class Replication:
         if role.has_stalled or role.handover_reason:
             reason = role.handover_reason or "it commits nothing for its clients"
             logger.warning("primary hands over", extra={"reason": reason})
-            if not role.has_stalled:
+            if not role.has_synchronous_standby:
+                self._exchange.update_voter(sample=None)  # No standby would get its last WAL in time.
+            elif not role.has_stalled:
                 await self._server.write_checkpoint()
             await self._leave_role()
 
@@ -229,7 +239,7 @@ class Replication:
                 f"the histories of {directory=!s} and the primary conflict, as after a restore; "
                 "move the database that is not of the current ledger away"
             )
-        elif own.min_rank is None:
+        elif not is_admitted(own, sample):
             self._report_waiting("the primary has not seen this node yet")
         elif can_follow_primary(own.copy, primary):
             await self._attach_server(name, primary)

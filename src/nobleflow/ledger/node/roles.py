@@ -6,11 +6,9 @@ import time
 from collections.abc import Awaitable
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from nobleflow.ledger.node import lag_detector, stall_detector
 from nobleflow.ledger.node.config import NodeConfig
-from nobleflow.ledger.node.election import PrimarySample
+from nobleflow.ledger.node.election import PrimarySample, advance_sample
 from nobleflow.ledger.node.lag_detector import LagDetector
 from nobleflow.ledger.node.peers import Heartbeat
 from nobleflow.ledger.node.postgres_server import PostgresServer
@@ -38,13 +36,15 @@ async def _watch_query(exchange: VoterExchange, query: Awaitable[ResultT]) -> Re
 
 
 class PrimaryRole:
-    def __init__(self, config: NodeConfig, exchange: VoterExchange, server: PostgresServer, copy: ReadableCopy) -> None:
-        self.term = copy.timeline
+    def __init__(
+        self, config: NodeConfig, exchange: VoterExchange, server: PostgresServer, sample: PrimarySample
+    ) -> None:
+        self.term = sample.copy.timeline
         self.handover_reason: str | None = None
         self._config = config
         self._exchange = exchange
         self._server = server
-        self._history_copy = copy
+        self._sample = sample
         self._lag_detector = LagDetector()
         self._sample_time = 0.0
 
@@ -52,15 +52,17 @@ class PrimaryRole:
     def has_stalled(self) -> bool:
         return any(item.requests_handover and item.voter.term == self.term for item in self._exchange.list_heartbeats())
 
+    @property
+    def has_synchronous_standby(self) -> bool:
+        return any(item.status.role == "synchronous_standby" for item in self._exchange.list_heartbeats())
+
     async def run_step(self) -> None:
         exchange, detector = self._exchange, self._lag_detector
-        attempt_ids, sample = exchange.voter.peer_attempt_ids, exchange.voter.sample
+        peers = exchange.list_peers()
         is_due = time.monotonic() - self._sample_time >= lag_detector.SAMPLE_INTERVAL_SECONDS
-        if not is_due and sample and sample.attempt_ids == attempt_ids:
+        if not is_due and self._sample.attempt_ids == tuple(peer.attempt_id for peer in peers):
             return
-        position, standbys = await _watch_query(
-            exchange, self._server.read_primary_progress(self._history_copy.history)
-        )
+        position, standbys = await _watch_query(exchange, self._server.read_primary_progress(self._sample.copy.history))
         if exchange.voter.term != self.term:
             return
         if is_due:
@@ -69,8 +71,8 @@ class PrimaryRole:
         exchange.heartbeat.streaming_standbys = detector.streaming_standbys
         # Two peers that have both restarted learn the term only from a ballot of all three nodes.
         needs_primary = [peer.term for peer in exchange.list_peers()] == [None, None]
-        sample = PrimarySample(replace(self._history_copy, wal_position=position), attempt_ids)
-        exchange.update_voter(sample=sample, needs_primary=needs_primary)
+        self._sample = advance_sample(self._sample, position, peers)
+        exchange.update_voter(sample=self._sample, needs_primary=needs_primary)
 
     def _record_lag(self, position: int, standby_positions: dict[str, tuple[int, int]]) -> None:
         exchange, detector = self._exchange, self._lag_detector
@@ -78,10 +80,16 @@ class PrimaryRole:
         names = [peer.name for peer in self._config.peers]
         own_seconds = [exchange.get_round_trip_seconds(self._config.member.name, name) for name in names]
         detector.record_round_trips(own_seconds, exchange.get_round_trip_seconds(*names))
-        if any(item.status.role == "synchronous_standby" for item in exchange.list_heartbeats()):
+        if self.has_synchronous_standby:
             self._config.single_copy_file.unlink(missing_ok=True)
-            if detector.has_slow_links:
-                self.handover_reason = f"its links have round trips of {own_seconds} s"
+        if detector.has_slow_links and (self.has_synchronous_standby or self._can_peers_elect()):
+            self.handover_reason = f"its links have round trips of {own_seconds} s"
+
+    def _can_peers_elect(self) -> bool:
+        """Whether they probably can without this term's WAL. If this node is elected again, it does not try twice."""
+        min_ranks = [peer.min_rank for peer in self._exchange.list_peers()]
+        is_inherited = all(rank is not None and rank <= self._sample.inherited_rank for rank in min_ranks)
+        return is_inherited and not self._exchange.voter.is_reluctant
 
 
 class StandbyRole:
@@ -108,7 +116,8 @@ class StandbyRole:
     async def run_step(self) -> None:
         exchange, status = self._exchange, self._exchange.heartbeat.status
         is_due = time.monotonic() - self._sample_time >= stall_detector.SAMPLE_INTERVAL_SECONDS
-        if self._get_primary() and not is_due and status.role == "synchronous_standby":
+        primary = self._get_primary()
+        if primary and not primary.is_stopping and not is_due and status.role == "synchronous_standby":
             self.needs_primary = self._has_handover_expired()
             return
         progress = await _watch_query(exchange, self._server.read_standby_progress())
@@ -121,6 +130,11 @@ class StandbyRole:
             )
             if self.needs_primary:
                 status.role = "catching_up"
+            return
+        if primary.is_stopping:
+            exchange.heartbeat.has_final_wal |= status.role == "synchronous_standby" and age_seconds is None
+            is_complete = any(item.has_final_wal for item in (exchange.heartbeat, *exchange.list_heartbeats()))
+            self.needs_primary = is_complete or self._has_handover_expired()
             return
         self.needs_primary = self._has_handover_expired()
         primary_position = primary.voter.sample.copy.wal_position

@@ -66,7 +66,12 @@ def write_postgres_configuration(config: NodeConfig, parameters: Mapping[str, st
 
 def build_clone_command(config: NodeConfig, tls: TlsFiles, sources: Sequence[Member]) -> list[str]:
     """It clones whichever of `sources` is a primary."""
-    options = {"target_session_attrs": "primary", "connect_timeout": "2", "options": "-c wal_sender_timeout=60s"}
+    connect_timeout = str(5 // len(sources))  # For each source. A connection takes five round trips.
+    options = {
+        "target_session_attrs": "primary",
+        "connect_timeout": connect_timeout,
+        "options": "-c wal_sender_timeout=60s",
+    }
     options |= {"keepalives_idle": "5", "keepalives_interval": "2", "keepalives_count": "5"}
     dsn = build_dsn(sources, tls, REPLICATION_USER, **options)
     arguments = [find_postgres_directory(), dsn, config.postgres_directory, config.staging_directory]

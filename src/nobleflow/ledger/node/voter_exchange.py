@@ -65,14 +65,14 @@ class VoterExchange:
             names = [item.name for item in (voter, *peers) if item.attempt_id in voter.ballot.attempt_ids]
             logger.info("ballot joined", extra={"term": voter.term, "voters": sorted(names)})
         if voter != previous:
-            self._send_heartbeat()
+            self.send_heartbeat()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             for link in self.links.values():
                 group.create_task(link.run())
             while True:
-                self._send_heartbeat()
+                self.send_heartbeat()
                 await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
                 if self.query_wait_seconds is not None:
                     self.query_wait_seconds += HEARTBEAT_INTERVAL_SECONDS
@@ -81,7 +81,7 @@ class VoterExchange:
         self.update_voter()
         self.has_changed.set()
 
-    def _send_heartbeat(self) -> None:
+    def send_heartbeat(self) -> None:
         heartbeat, status = self.heartbeat, self.heartbeat.status
         status.has_silent_peer = len(self.voter.peer_attempt_ids) < len(self.links)
         server_timeout_seconds = _SERVER_TIMEOUT_FACTOR * self.silence_timeout_seconds
