@@ -38,6 +38,7 @@ Decisions on the way:
 |---|---|
 | Requests or heartbeats? | Each node pushes its whole state on every change and ten times a second. A constant delay then is no silence, so slow links need no special case. The prototype polled, and had to add round trips to its timeout. |
 | When may a restarted node vote? | The prototype waited until it had caught up, which for a clone takes hours. With the minimum rank, an empty node can vote for the other standby at once. |
+| Which position bounds a restarted node? | If no earlier attempt of it was listed in this term, the primary's position at its election, and otherwise the current one. With only the second, two nodes could not replace a new primary with slow links. A standby had to catch up first, which took 16.6 and 18.4 s at 600 ms: it receives the current segment twice, in TCP's slow start. The prototype's 7 s came from segments of 1 MB and a proxy without slow start. |
 | What if a vote is still in transit when its sender restarts? | The restarted node would learn the old term from both peers, acknowledge for the old primary, and then its old vote would elect another. So a node votes only after it has seen the others join. The prototype's model could not express this. |
 | What if two nodes have restarted? | We first meant to take the term from their disks. A disk from before a restore would then depose a healthy primary. Now all three vote. |
 | Where is the term stored? | It is the timeline's number. With a comment in the history file, as in the prototype, an abandoned promotion and its successor share a number, and overwrite each other's files in a WAL archive. PostgreSQL takes the first number without a history file, so empty files fill the gap. |
@@ -57,7 +58,9 @@ database. Three empty nodes of this release raise it themselves, and never start
 | Every node restarts, and all three vote | Safe, but a crash at that moment stops the ledger until that node returns. |
 | **A node that Patroni could have promoted keeps its vote** | Chosen. It has not restarted, and every commit of version 1 is also on two disks. So any two such nodes can elect. |
 
-One standby leaves first, which delays nothing. Then the primary shuts down cleanly, and the other standby follows. No order is needed for safety:
+Each node first stops its etcd, so that Patroni promotes nobody. Then the primary shuts down cleanly, and after it the standbys, so all three have the same WAL.
+Our first order was one standby, the primary, the other standby, each through Patroni's own shutdown. It took 4.4 s, and failed one test run of four:
+a stopping standby reports `catching_up`, so the other took itself for the first. No order is needed for safety:
 a ballot needs two nodes that have left, and the third can neither commit nor keep etcd's quorum alone. Patroni may still promote that third node, so an
 elected timeline outranks any of Patroni's, whatever its number. A disk of version 1 that returns later cannot pass the startup barrier, which
 needs both peers.
@@ -65,7 +68,7 @@ needs both peers.
 ## The model
 
 `tests/model/ledger_election` runs the product's `advance_voter` on three nodes, with delayed, queued and cut heartbeats, restarts with any earlier
-or empty disk of one node, false suspicions, handovers and expired ballots. Six weakenings each lose a commit, and the same searches are safe without them.
+or empty disk of one node, false suspicions, handovers and expired ballots. Seven weakenings each lose a commit, and the same searches are safe without them.
 The model does not include the change from version 1, restores, or PostgreSQL's own steps.
 
 It found no lost commit, but two faults of liveness that the tests on real nodes had passed:
@@ -77,3 +80,6 @@ It found no lost commit, but two faults of liveness that the tests on real nodes
 
 - **A hung service died of SIGHUP at a handover.** PostgreSQL was the only process whose parent is in another group of the session, so its exit orphaned
   the node's process group, and the kernel signals such a group if a member is stopped. etcd had hidden that. An idle process now takes its place.
+- **A handover waited for the slower standby,** 8.5 s on slow links, because a clean shutdown does. The election now starts when either has the last WAL.
+- **A primary whose heartbeats passed but whose WAL did not was never replaced,** as an independent tester found with a firewall and with a small MTU. We had excused
+  every stall while a standby was catching up. Now only its progress excuses one. A standby is also cloned only while it can query the primary.

@@ -11,6 +11,7 @@ from benchmarks.ledger_faults import (
     wait_for_promotion,
 )
 from benchmarks.ledger_load import TIMEOUT_SECONDS, LedgerLoad, fetch_node_statuses, wait_until_fully_replicated
+from nobleflow.localcluster.system import run_program
 from tests.support.integration.commands import run_command
 from tests.support.integration.ledger_scenarios import (
     assert_balance,
@@ -127,3 +128,16 @@ async def test_primary_that_commits_nothing_is_replaced_although_all_links_are_s
         assert "commits nothing" in primary.read_log()
         await isolation.heal()
     await assert_balance(cluster, 877)
+
+
+async def test_primary_whose_heartbeats_pass_but_whose_wal_does_not_is_replaced(start_cluster):
+    cluster, (primary, *standbys) = await start_ledger(start_cluster, network_faults=True)
+    nft = ["nsenter", f"--net=/proc/{primary.pid}/ns/net", "nft"]
+    rule = f"type filter hook input priority 0; iif eth0 tcp dport {primary.port + 1} drop"
+    await run_program(*nft, f"table inet firewall {{ chain input {{ {rule}; }}; }}")
+
+    await deposit_credits(cluster, 777)
+
+    await run_program(*nft, "delete table inet firewall")
+    await assert_balance(cluster, 877)
+    assert [node.node_id for node in standbys if "cannot catch up" in node.read_log()] == []

@@ -43,7 +43,8 @@ def find_patroni_subreaper(node):
 
 async def wait_until_upgraded(cluster):
     async def have_all_left_patroni():
-        return [status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values()] == [True] * 3
+        statuses = (await fetch_node_statuses(cluster)).values()
+        return [status.has_left_patroni and not status.is_patroni_running for status in statuses] == [True] * 3
 
     await wait_until(have_all_left_patroni, TIMEOUT_SECONDS, 0.2)
     await wait_until_fully_replicated(cluster)
@@ -78,7 +79,8 @@ async def test_other_two_nodes_continue_if_the_primary_crashes_while_it_leaves_p
         await cluster.save_snapshot(snapshot_node)
         primary, *standbys = await wait_until_fully_replicated(cluster)
         await load.wait_for_progress()
-        load_cluster_version(primary.data_directory).raise_to(2)
+        for node in (*standbys, primary):
+            load_cluster_version(node.data_directory).raise_to(2)
         await wait_until(lambda: "leaving Patroni" in primary.read_log(), TIMEOUT_SECONDS, 0.005)
 
         await cluster.kill([primary])

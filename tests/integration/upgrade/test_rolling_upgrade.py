@@ -180,7 +180,8 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
         return ledger_nodes[roles.index("primary")] if "primary" in roles else None
 
     async def have_ledger_nodes_left_patroni():
-        return [status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values()] == [True] * 3
+        statuses = (await fetch_node_statuses(cluster)).values()
+        return [status.has_left_patroni and not status.is_patroni_running for status in statuses] == [True] * 3
 
     sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=probe.wallet.api_key, max_retries=8)
     async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"), sdk:
@@ -210,9 +211,9 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
 
             assert not any(status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values())
             await finalize_upgrade(cluster)
-            assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
             await wait_until(have_ledger_nodes_left_patroni, TIMEOUT_SECONDS, interval_seconds=0.2)
             await wait_for_health(cluster)
+            assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
             await load.wait_for_calls()
             await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)
         finally:

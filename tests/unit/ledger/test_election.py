@@ -1,16 +1,13 @@
 """Parts of the election that its model does not reach: timeouts, lags, restores and the files of a term."""
 
-import itertools
-import typing
-
 import pytest
 
 from nobleflow.ledger.node.election import Vote, has_conflict, select_winner
 from nobleflow.ledger.node.history import Timeline, prepare_term, read_history, remove_placeholders
 from nobleflow.ledger.node.lag_detector import LagDetector
 from nobleflow.ledger.node.peers import MAX_SILENCE_TIMEOUT_SECONDS, MIN_SILENCE_TIMEOUT_SECONDS, SilenceTimeout
-from nobleflow.ledger.node.recovery import LOWEST_RANK, EmptyCopy, FormationError, NodeStatus, ReadableCopy, Role
-from nobleflow.ledger.node.version1.formation import may_leave_patroni
+from nobleflow.ledger.node.recovery import LOWEST_RANK, EmptyCopy, FormationError, NodeStatus, ReadableCopy
+from nobleflow.ledger.node.version1.formation import may_stop_postgres
 from tests.support.unit.ledger_nodes import THIRD, create_database
 
 
@@ -114,15 +111,12 @@ def test_primary_hands_over_only_to_a_much_faster_link(own_seconds, standby_seco
     assert detector.has_slow_links == has_slow_links
 
 
-@pytest.mark.parametrize("roles", list(itertools.product(typing.get_args(Role), repeat=3)), ids="-".join)
-def test_all_nodes_leave_patroni_and_the_primary_is_not_the_last_of_a_healthy_cluster(roles):
-    statuses = {name: NodeStatus(attempt_id=name, role=role) for name, role in zip("abc", roles, strict=True)}
-    order = []
-    for name in "abc" * 3:
-        peers = {other: status for other, status in statuses.items() if other != name}
-        if name not in order and may_leave_patroni(name, statuses[name], peers):
-            order.append(name)
-            statuses[name] = NodeStatus(attempt_id=name, role="catching_up", has_left_patroni=True)
-    assert len(order) == 3 or roles.count("primary") == 3
-    if sorted(roles) == ["primary", "synchronous_standby", "synchronous_standby"]:
-        assert roles["abc".index(order[1])] == "primary"
+def test_primary_stops_after_the_quorum_of_etcd_and_before_its_standbys():
+    primary = NodeStatus(attempt_id="a", role="primary", is_patroni_running=True, has_left_patroni=True)
+    standby = NodeStatus(attempt_id="b", role="synchronous_standby", is_patroni_running=True)
+    assert not may_stop_postgres(primary, {"b": standby})
+    standby.has_left_patroni = True
+    assert may_stop_postgres(primary, {"b": standby})
+    assert not may_stop_postgres(standby, {"a": primary})
+    assert may_stop_postgres(standby, {}), "the primary may have crashed"
+    assert may_stop_postgres(standby, {"a": NodeStatus(attempt_id="a", role="primary")}), "an elected one never stops"

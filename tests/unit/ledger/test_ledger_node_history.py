@@ -92,8 +92,7 @@ def test_unreadable_database_is_kept_unless_it_is_superseded(tmp_path, has_histo
         pytest.param({"replayed_timeline": "3:bb"}, 3, True, id="verified"),
         pytest.param({"replayed_timeline": "3:cc"}, 3, False, id="reused_timeline_number"),
         pytest.param({"replayed_timeline": "unverified"}, 3, False, id="unverified"),
-        pytest.param({}, 3, True, id="previous_release"),
-        pytest.param({}, 2, False, id="previous_release_on_an_earlier_timeline"),
+        pytest.param({}, 3, False, id="no_tag"),
     ],
 )
 def test_only_a_standby_on_the_timeline_may_become_synchronous(tmp_path, tags, timeline, is_expected) -> None:

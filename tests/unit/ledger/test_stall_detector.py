@@ -42,17 +42,11 @@ def count_samples_until_failover(
         pytest.param(lambda _: build_primary(commit_count=7), False, None, id="idle"),
         pytest.param(lambda index: build_primary(commit_count=index // 8), True, None, id="slow_commits"),
         pytest.param(lambda _: build_primary(is_migrating=True), True, None, id="migration"),
-        pytest.param(lambda _: NodeStatus(attempt_id="a"), True, None, id="previous_release"),
+        pytest.param(lambda _: NodeStatus(attempt_id="a"), True, 10, id="no_report"),
     ],
 )
 def test_failover_needs_waiting_clients_and_no_commit(get_primary, has_clients, expected_sample_count) -> None:
     assert count_samples_until_failover(StallDetector(), get_primary, has_clients=has_clients) == expected_sample_count
-
-
-def test_primary_of_the_previous_release_is_replaced_after_the_migration() -> None:
-    detector = StallDetector()
-    detector.is_schema_migrated = True
-    assert count_samples_until_failover(detector, lambda _: NodeStatus(attempt_id="a")) == 10
 
 
 def test_timeout_doubles_until_a_failover_is_followed_by_a_commit() -> None:
@@ -90,14 +84,13 @@ def test_stalls_from_failed_batches_accumulate(retry_seconds, follows_failover, 
     assert detector.needs_failover == needs_failover
 
 
-def test_switchover_needs_synchronous_standbys_that_are_intact_and_upgraded() -> None:
+def test_switchover_needs_synchronous_standbys_that_are_intact() -> None:
     def build_peer(**fields: object) -> NodeStatus:
         return NodeStatus(**{"attempt_id": "b", "role": "synchronous_standby", "service": ServiceActivity()} | fields)
 
     assert can_switch_over([build_peer(), build_peer(role="catching_up")])
     assert not can_switch_over([build_peer(role="catching_up")])
     assert not can_switch_over([build_peer(), build_peer(has_damaged_page=True)])
-    assert not can_switch_over([build_peer(), build_peer(service=None)])
 
 
 def test_ledger_status_shows_a_damaged_page():

@@ -115,9 +115,5 @@ class NodeConfig:
         return self.server_directory / "has-damaged-page"
 
     @property
-    def etcd_directory(self) -> Path:
-        return self.server_directory / "etcd"
-
-    @property
     def tls_directory(self) -> Path:
         return self.server_directory / "tls"

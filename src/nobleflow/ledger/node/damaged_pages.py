@@ -58,9 +58,9 @@ async def demote_damaged_primary(
 
 
 def can_switch_over(peers: list[NodeStatus]) -> bool:
-    """Any synchronous standby may be promoted, so none may be damaged too, or run release 0.3.0."""
+    """Any synchronous standby may be promoted, so none may be damaged too."""
     standbys = [peer for peer in peers if peer.role == "synchronous_standby"]
-    return bool(standbys) and all(peer.service is not None and not peer.has_damaged_page for peer in standbys)
+    return bool(standbys) and not any(peer.has_damaged_page for peer in standbys)
 
 
 async def _wait_for_damage(dsn: str, status: NodeStatus) -> bool:

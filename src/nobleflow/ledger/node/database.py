@@ -8,7 +8,7 @@ import signal
 
 from nobleflow.ledger.node.binaries import Command, find_postgres_directory, prepare_server_directory
 from nobleflow.ledger.node.certificates import TlsFiles
-from nobleflow.ledger.node.clone import CLONE_LABEL, STAGE_OPTION, UNREADABLE_OPTION
+from nobleflow.ledger.node.clone import CLONE_LABEL, STAGE_OPTION
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.history import (
     is_directory_empty,
@@ -86,12 +86,6 @@ class LocalDatabase:
         sync_path(self._config.server_directory)
         self.reset_volatile_files()
 
-    async def replace_unreadable_copy(self) -> None:
-        """Clone the primary. Raises ServerError if there is none, or if it fails meanwhile."""
-        await self._launcher.run_tool(
-            [*build_clone_command(self._config, self._tls, self._config.peers), UNREADABLE_OPTION]
-        )
-
     async def stage_clone(self, primary: Member) -> None:
         """Write a verified clone to the staging directory. Raises ServerError if `primary` fails meanwhile."""
         await self._launcher.run_tool([*build_clone_command(self._config, self._tls, [primary]), STAGE_OPTION])
@@ -100,10 +94,7 @@ class LocalDatabase:
         """Replace the files that are written without a sync, so that a power loss can garble them."""
         if self.find_refusal_reason():
             return
-        for name in ("postmaster.pid", "patroni.dynamic.json"):
-            (self._directory / name).unlink(missing_ok=True)
-        # Patroni's postgresql.conf includes this file, so commits are synchronous also before it sets the parameter.
-        (self._directory / "postgresql.base.conf").write_text(f"synchronous_standby_names = '{NO_STANDBY_NAME}'\n")
+        (self._directory / "postmaster.pid").unlink(missing_ok=True)
         (self._directory / "postgresql.conf").write_text("")
         self._remove_reserved_settings()
         remove_placeholders(self._directory)

@@ -241,4 +241,4 @@ def _learn_min_rank(own: Voter, peers: Sequence[Voter]) -> Voter:
     if own.attempt_id not in sample.attempt_ids or has_conflict(own.copy, sample.copy):
         return own
     is_first_attempt = (own.name, own.attempt_id) in sample.first_attempts
-    return replace(own, min_rank=sample.inherited_rank if is_first_attempt else sample.copy.rank)
+    return replace(own, min_rank=sample.inherited_rank if is_first_attempt else sample.copy.rank, needs_primary=False)

@@ -39,6 +39,7 @@ _POLL_INTERVAL_SECONDS = 0.003
 _MAX_POLL_INTERVAL_SECONDS = 0.2
 _CHECKPOINT_TIMEOUT_SECONDS = 4.0
 _STOP_TIMEOUT_SECONDS = 8.0
+_PROBE_TIMEOUT_SECONDS = 6.0
 # The WAL receiver ignores connect_timeout.
 _RECEIVER_OPTIONS = {"tcp_user_timeout": "4000", "keepalives_idle": "2", "keepalives_interval": "1"}
 
@@ -172,6 +173,22 @@ class PostgresServer:
         names = {self._get_standby_name(peer, history[-1].promotion_id): peer.name for peer in self._config.peers}
         return position, {names[name]: (flushed, replayed) for name, flushed, replayed in rows if name in names}
 
+    async def can_reach_server(self, member: Member) -> bool:
+        """The answer fills several packets, as WAL does."""
+        with contextlib.suppress(*POSTGRES_ERRORS):
+            async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+                connection = await self._connect_server(member)
+                try:
+                    return bool(await connection.fetchval("SELECT repeat('x', 8192)"))
+                finally:
+                    connection.terminate()
+        return False
+
+    async def _connect_server(self, member: Member) -> asyncpg.Connection:
+        return await asyncpg.connect(
+            host=member.host, port=member.postgres_port, user=SUPERUSER, database=SUPERUSER, ssl=self._context
+        )
+
     def _get_standby_name(self, member: Member, promotion_id: str) -> str:
         return f"{promotion_id}_{self._config.members.index(member)}"
 
@@ -212,13 +229,11 @@ class PostgresServer:
 
     async def _fetch_row(self, query: str) -> Any:
         """Repeat `query` until the server answers. Raise ServerError if it exits."""
-        member, interval_seconds = self._config.member, 0.02
+        interval_seconds = 0.02
         while True:
             self.check_running()
             try:
-                self._connection = self._connection or await asyncpg.connect(
-                    host=member.host, port=member.postgres_port, user=SUPERUSER, database=SUPERUSER, ssl=self._context
-                )
+                self._connection = self._connection or await self._connect_server(self._config.member)
                 return await self._connection.fetchrow(query)
             except POSTGRES_ERRORS as error:
                 if self._connection:

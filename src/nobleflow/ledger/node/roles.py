@@ -18,7 +18,8 @@ from nobleflow.ledger.node.voter_exchange import VoterExchange
 
 HANDOVER_TIMEOUT_SECONDS = 2.0
 """A primary that commits nothing has this long for a clean shutdown, after which it needs no clone."""
-CATCH_UP_TIMEOUT_SECONDS = 8.0
+MAX_PROBE_COUNT = 16
+"""A standby that reaches the primary's server in this many samples in a row, and replays nothing, is cloned."""
 
 _CONNECTION_ROUND_TRIP_COUNT = 20  # A standby connects twice to change its timeline.
 
@@ -108,6 +109,8 @@ class StandbyRole:
         self._target_position: int | None = None
         self._replay_position = 0
         self._idle_seconds = 0.0
+        self._probe: asyncio.Task[bool] | None = None
+        self._probe_count = 0
         self._sample_time = time.monotonic()
         self._sampled_heartbeat: Heartbeat | None = None
         self._handover_time: float | None = None
@@ -156,17 +159,25 @@ class StandbyRole:
 
     def _record_progress(self, replay_position: int, primary_position: int, *, is_streaming: bool) -> None:
         if replay_position != self._replay_position or replay_position >= primary_position:
-            self._replay_position, self._idle_seconds = replay_position, 0.0
-        elif not is_streaming:
-            self._idle_seconds += stall_detector.SAMPLE_INTERVAL_SECONDS
+            self._replay_position, self._idle_seconds, self._probe_count = replay_position, 0.0, 0
+            return
+        self._idle_seconds += stall_detector.SAMPLE_INTERVAL_SECONDS
+        if not is_streaming and (self._probe is None or self._probe.done()):
+            self._probe_count = self._probe_count + 1 if self._probe and self._probe.result() else 0
+            self.needs_clone = self._probe_count >= MAX_PROBE_COUNT
+            self._probe = asyncio.create_task(self._server.can_reach_server(self._link.member))
+
+    def _is_catching_up(self) -> bool:
+        """Whether commits may be waiting only for this node's progress or for its connection."""
+        if self._exchange.heartbeat.status.role == "synchronous_standby":
+            return False
         round_trip_seconds = self._exchange.get_round_trip_seconds(self._exchange.voter.name, self._link.member.name)
-        timeout_seconds = CATCH_UP_TIMEOUT_SECONDS + _CONNECTION_ROUND_TRIP_COUNT * (round_trip_seconds or 0.0)
-        self.needs_clone = self._idle_seconds > timeout_seconds
+        return self._idle_seconds <= _CONNECTION_ROUND_TRIP_COUNT * max(0.0, round_trip_seconds or 0.0)
 
     def _record_commits(self, primary: Heartbeat) -> None:
         detector, heartbeat = self._stall_detector, self._exchange.heartbeat
-        if heartbeat.status.role != "synchronous_standby":
-            detector.reset_samples()  # The commits may be waiting for this node.
+        if self._is_catching_up():
+            detector.reset_samples()
         elif primary is not self._sampled_heartbeat:
             detector.record_sample(heartbeat.status.service, primary.status)
         self._sampled_heartbeat = primary

@@ -11,7 +11,6 @@ SAMPLE_INTERVAL_SECONDS = 0.5
 STATUS_TIMEOUT_SECONDS = 1.0
 REPORT_TIMEOUT_SECONDS = 2.0
 FAILOVER_TIMEOUT_SECONDS = 5.0
-"""Longer than commits wait for the removal of a failed standby."""
 MAX_FAILOVER_TIMEOUT_SECONDS = 160.0
 FAILURE_RESET_SECONDS = 30.0
 """Stalls from failed batches accumulate until none has failed for this long, because one request lasts only 4 s."""
@@ -21,8 +20,6 @@ _MAX_IDLE_SAMPLE_COUNT = 3
 
 class StallDetector:
     def __init__(self) -> None:
-        self.is_schema_migrated = False
-        """Whether the database has the schema of this release, which a service of the previous release refuses."""
         self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
         self._stall_seconds = 0.0
         self._failure_seconds = self._seconds_since_failure = 0.0
@@ -66,11 +63,8 @@ class StallDetector:
                 self._failure_seconds += SAMPLE_INTERVAL_SECONDS
 
     def _has_progress(self, primary: NodeStatus | None) -> bool:
-        if primary is None:
+        if primary is None or (activity := primary.service) is None:
             return False
-        # A node of the previous release reports no activity. Clients are no evidence: a new one probes every node.
-        if (activity := primary.service) is None:
-            return not self.is_schema_migrated
         previous, self._primary_activity = self._primary_activity, activity
         if previous and activity.failure_count != previous.failure_count:
             self._is_recovering, self._seconds_since_failure = True, 0.0

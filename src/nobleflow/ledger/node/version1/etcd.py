@@ -4,6 +4,7 @@ import asyncio
 import base64
 import socket
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -22,13 +23,17 @@ class Entry(NamedTuple):
     """The revision of the last modification."""
 
 
+def get_etcd_directory(config: NodeConfig) -> Path:
+    return config.server_directory / "etcd"
+
+
 def build_etcd_command(config: NodeConfig, tls: TlsFiles, new_cluster_token: str | None) -> Command:
     """Found the cluster `new_cluster_token`, or, if it is None, join the cluster that has added this member."""
     member = config.member
     listen_host = str(socket.getaddrinfo(member.host, None)[0][4][0])  # etcd does not bind to host names.
     options = {
         "name": member.name,
-        "data-dir": config.etcd_directory,
+        "data-dir": get_etcd_directory(config),
         "listen-client-urls": f"https://{format_address(listen_host, member.etcd_client_port)}",
         "listen-peer-urls": f"https://{format_address(listen_host, member.etcd_peer_port)}",
         "advertise-client-urls": member.build_url(member.etcd_client_port),

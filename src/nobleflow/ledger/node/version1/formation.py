@@ -52,15 +52,11 @@ def find_restart_reason(
     return None
 
 
-def may_leave_patroni(name: str, own: NodeStatus, peers: Mapping[str, NodeStatus]) -> bool:
-    """One standby leaves, then the primary, then the other standby. Any order is safe, but this one needs no clone."""
-    has_peer_left = any(peer.has_left_patroni for peer in peers.values())
+def may_stop_postgres(own: NodeStatus, peers: Mapping[str, NodeStatus]) -> bool:
+    """Decide for a node that has left Patroni by stopping its etcd. Any order is safe, but this one needs no clone.
+
+    The primary stops once etcd has no quorum that could promote a standby. The standbys stop when they have its WAL.
+    """
     if own.role == "primary":
-        return has_peer_left
-    roles = {peer_name: peer.role for peer_name, peer in peers.items() if not peer.has_left_patroni}
-    if own.role == "waiting" or "primary" not in roles.values():
-        return True
-    standby_names = [peer_name for peer_name, role in roles.items() if role == "synchronous_standby"]
-    if has_peer_left:
-        return False
-    return not standby_names or (own.role == "synchronous_standby" and name < standby_names[0])
+        return any(peer.has_left_patroni for peer in peers.values())
+    return not any(peer.role == "primary" and peer.is_patroni_running for peer in peers.values())

@@ -17,7 +17,7 @@ from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.sync import SyncHandler
 
 from nobleflow.ledger.node.postgres_settings import NO_STANDBY_NAME
-from nobleflow.ledger.node.version1.patroni_loop import LedgerHa, select_following_members, select_upgraded_members
+from nobleflow.ledger.node.version1.patroni_loop import LedgerHa, select_following_members
 
 _call_rpc = PatroniEtcd3Client.call_rpc
 _set_standby_names = ConfigHandler.set_synchronous_standby_names
@@ -69,13 +69,8 @@ def _set_explicit_standby_names(config: Any, value: str | None) -> Any:
 
 
 def _get_verified_sync_state(handler: Any, cluster: Any) -> Any:
-    """Offer Patroni only standbys on the primary's timeline. PostgreSQL would accept a diverged one's position.
-
-    A node of release 0.3.0 cannot serve the migrated schema, so it is offered only while no upgraded one is connected.
-    """
-    followers = select_following_members(cluster, handler._postgresql.data_dir)
-    state = _get_sync_state(handler, select_upgraded_members(followers))
-    return state if state.active else _get_sync_state(handler, followers)
+    """Offer Patroni only standbys on the primary's timeline. PostgreSQL would accept a diverged one's position."""
+    return _get_sync_state(handler, select_following_members(cluster, handler._postgresql.data_dir))
 
 
 def _keep_data_directory(postgresql: Any) -> None:

@@ -48,24 +48,9 @@ logger = logging.getLogger(__name__)
 
 def select_following_members(cluster: Any, data_directory: str) -> Any:
     """Return the sync key, and the members that have replayed the start of the timeline in `data_directory`."""
-    history = read_history(Path(data_directory))
-    return SimpleNamespace(
-        members=[item for item in cluster.members if _is_following(item, history)], sync=cluster.sync
-    )
-
-
-def select_upgraded_members(cluster: Any) -> Any:
-    """Return the sync key, and the members that do not run release 0.3.0."""
-    return SimpleNamespace(members=[item for item in cluster.members if _TIMELINE_TAG in item.tags], sync=cluster.sync)
-
-
-def _is_following(member: Any, history: History) -> bool:
-    if _TIMELINE_TAG in member.tags:
-        return bool(member.tags[_TIMELINE_TAG] == _format_timeline_tag(history))
-    # During a rolling upgrade, a node of release 0.3.0 reports only the number of the timeline that it receives.
-    return bool(
-        member.data.get("replication_state") == "streaming" and member.data.get("timeline") == history[-1].number
-    )
+    tag = _format_timeline_tag(read_history(Path(data_directory)))
+    members = [member for member in cluster.members if member.tags.get(_TIMELINE_TAG) == tag]
+    return SimpleNamespace(members=members, sync=cluster.sync)
 
 
 def _format_timeline_tag(history: History) -> str:

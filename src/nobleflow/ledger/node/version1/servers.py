@@ -4,24 +4,24 @@ import asyncio
 import contextlib
 import logging
 import shutil
+import signal
 import sys
 import time
 from asyncio.subprocess import Process
 
 import aiohttp
+import psutil
 
-from nobleflow.ledger.metadata.version_rules import SELECT_VERSION
-from nobleflow.ledger.node.binaries import MissingExecutableError, find_postgres_directory, prepare_server_directory
+from nobleflow.ledger.node.binaries import MissingExecutableError, prepare_server_directory
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.damaged_pages import demote_damaged_primary
-from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.launcher import Launcher, ServerError
 from nobleflow.ledger.node.recovery import NodeStatus
-from nobleflow.ledger.node.server_config import LEDGER_USER, build_dsn
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
-from nobleflow.ledger.node.version1.etcd import EtcdClient, build_etcd_command
-from nobleflow.ledger.node.version1.formation import ELECTION_VERSION, find_restart_reason, may_leave_patroni
+from nobleflow.ledger.node.version1.database import PatroniDatabase
+from nobleflow.ledger.node.version1.etcd import EtcdClient, build_etcd_command, get_etcd_directory
+from nobleflow.ledger.node.version1.formation import ELECTION_VERSION, find_restart_reason, may_stop_postgres
 from nobleflow.ledger.node.version1.patroni_config import build_dynamic_configuration, write_patroni_configuration
 from nobleflow.ledger.node.version1.patroni_state import ClusterState, create_cluster_state, read_cluster_state
 from nobleflow.ledger.node.version1.repair import repair_stalled_standby
@@ -31,25 +31,11 @@ from nobleflow.network.version_file import load_cluster_version
 
 _MONITOR_INTERVAL_SECONDS = 0.5
 _VERSION_INTERVAL_SECONDS = 0.2
+_STOP_POLL_SECONDS = 0.02
 _STOP_TIMEOUT_SECONDS = 8.0
 _SWITCHOVER_TIMEOUT_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
-
-
-class _VersionedDatabase(LocalDatabase):
-    """A restored backup has its cluster version only in a row."""
-
-    def __init__(self, config: NodeConfig, tls: TlsFiles, launcher: Launcher, status: NodeStatus) -> None:
-        super().__init__(config, tls, launcher)
-        self._status = status
-
-    async def _inspect_server(self) -> None:
-        dsn = build_dsn([self._config.member], self._tls, LEDGER_USER)
-        options = ["--no-psqlrc", "--no-align", "--tuples-only", f"--command={SELECT_VERSION}", dsn]
-        output, _ = await self._launcher.run_short_tool([find_postgres_directory() / "psql", *options])
-        if output and int(output) >= ELECTION_VERSION:
-            self._status.cluster_version = ELECTION_VERSION
 
 
 class PatroniServers:
@@ -62,22 +48,33 @@ class PatroniServers:
         self._launcher = launcher
         self._session = session
         self._patroni: Process | None = None
+        self._has_etcd = asyncio.Event()
         self._was_candidate = False
-        shutil.rmtree(config.etcd_directory, ignore_errors=True)
+        shutil.rmtree(get_etcd_directory(config), ignore_errors=True)
         self._patroni_file = write_patroni_configuration(config, tls)
         prepare_server_directory(config.server_directory)
 
     async def run_until_upgrade(self) -> bool:
         """Return, with all servers stopped, whether the database holds all that this node has ever acknowledged."""
+        status = self._status
         async with asyncio.TaskGroup() as group:
-            servers = group.create_task(self._run_servers())
+            etcd = group.create_task(self._run_etcd())
+            patroni = group.create_task(self._run_patroni(EtcdClient(self._session, self._config.member)))
             await self._wait_for_upgrade()
-            logger.info("leaving Patroni", extra={"role": self._status.role})
-            await self.stop()
-            servers.cancel()
+            logger.info("leaving Patroni", extra={"role": status.role})
+            etcd.cancel()
+            await asyncio.wait([etcd])
+            status.has_left_patroni = True
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                    while not may_stop_postgres(status, await fetch_statuses(self._session, self._config.peers)):
+                        await asyncio.sleep(_STOP_POLL_SECONDS)
+            await self._stop_postgres()
+            patroni.cancel()
+        status.role, status.is_patroni_running = "catching_up" if self._was_candidate else "waiting", False
         self._status.copy = self._status.formation = None
         self._status.has_primary_contact = self._status.has_stalled_primary = False
-        shutil.rmtree(self._config.etcd_directory, ignore_errors=True)
+        shutil.rmtree(get_etcd_directory(self._config), ignore_errors=True)
         self._patroni_file.unlink()
         return self._was_candidate
 
@@ -89,15 +86,23 @@ class PatroniServers:
             if max(item.cluster_version for item in (status, *peers.values())) >= ELECTION_VERSION:
                 stored_version.raise_to(ELECTION_VERSION)
             status.cluster_version = stored_version.value
-            if status.cluster_version >= ELECTION_VERSION and may_leave_patroni(
-                self._config.member.name, status, peers
-            ):
+            if status.cluster_version >= ELECTION_VERSION:
                 return
             await asyncio.sleep(_VERSION_INTERVAL_SECONDS)
 
-    async def _run_servers(self) -> None:
+    async def _stop_postgres(self) -> None:
+        """Patroni's own shutdown would wait for etcd."""
+        with contextlib.suppress(TimeoutError, psutil.NoSuchProcess):
+            async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                for process in psutil.Process(self._patroni.pid).children() if self._patroni else ():
+                    if process.name() == "postgres":
+                        process.send_signal(signal.SIGINT)
+                        while process.is_running():
+                            await asyncio.sleep(_STOP_POLL_SECONDS)
+
+    async def _run_etcd(self) -> None:
         config, tls, status, session = self._config, self._tls, self._status, self._session
-        database = _VersionedDatabase(config, tls, self._launcher, status)
+        database = PatroniDatabase(config, tls, self._launcher, status)
         await StartupBarrier(config, status, session, database).wait_until_open()
         status.role, formation = "catching_up", status.formation
         try:
@@ -106,7 +111,7 @@ class PatroniServers:
             raise ServerError(f"cluster_version=1 needs etcd: {error}") from error
         etcd = EtcdClient(session, config.member)
         async with self._launcher.start_server(command) as server, asyncio.TaskGroup() as group:
-            group.create_task(self._run_patroni(etcd))
+            self._has_etcd.set()
             group.create_task(self._monitor_cluster(etcd))
             group.create_task(Watchdog(config, tls, status, session).run())
             group.create_task(repair_stalled_standby(config, status, session))
@@ -120,10 +125,12 @@ class PatroniServers:
             logger.warning("switchover requested", extra={"response": await response.text()})
 
     async def _run_patroni(self, etcd: EtcdClient) -> None:
+        await self._has_etcd.wait()
         while not await self._prepare_etcd(etcd):
             await asyncio.sleep(0.05)
         command = [sys.executable, "-m", "nobleflow.ledger.node.version1.patroni_main", str(self._patroni_file)]
         async with self._launcher.start_server(command) as self._patroni:
+            self._status.is_patroni_running = True
             exit_code = await self._patroni.wait()
             if self._patroni is not None:
                 raise ServerError(f"Patroni exited with code={exit_code}")

@@ -8,7 +8,6 @@ import aiohttp
 from msgspec.structs import replace
 
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.history import is_directory_empty, read_system_id
 from nobleflow.ledger.node.launcher import ServerError
 from nobleflow.ledger.node.recovery import (
@@ -20,6 +19,7 @@ from nobleflow.ledger.node.recovery import (
     select_initializer,
 )
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
+from nobleflow.ledger.node.version1.database import PatroniDatabase
 from nobleflow.ledger.node.version1.etcd import EtcdClient
 from nobleflow.ledger.node.version1.formation import ELECTION_VERSION, find_formation, propose_formation
 from nobleflow.ledger.node.version1.patroni_state import fence_sync_writes, read_cluster_state
@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 class StartupBarrier:
     def __init__(
-        self, config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession, database: LocalDatabase
+        self, config: NodeConfig, status: NodeStatus, session: aiohttp.ClientSession, database: PatroniDatabase
     ) -> None:
         self._config = config
         self._status = status

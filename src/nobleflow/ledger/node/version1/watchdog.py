@@ -19,15 +19,13 @@ import asyncpg
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
 from nobleflow.ledger.node.recovery import NodeStatus
-from nobleflow.ledger.node.server_config import LEDGER_USER, POSTGRES_ERRORS, SUPERUSER
+from nobleflow.ledger.node.server_config import POSTGRES_ERRORS, SUPERUSER
 from nobleflow.ledger.node.stall_detector import SAMPLE_INTERVAL_SECONDS, STATUS_TIMEOUT_SECONDS, StallDetector
 from nobleflow.ledger.node.status import REQUEST_ERRORS, fetch_statuses
 from nobleflow.ledger.node.version1.etcd import EtcdClient
 from nobleflow.ledger.node.version1.etcd_leadership import watch_etcd_leadership
 from nobleflow.ledger.node.version1.link_latency import is_link_fast, is_link_slow
 from nobleflow.ledger.node.version1.patroni_state import ClusterState, read_cluster_state, revoke_leader_lock
-from nobleflow.ledger.storage.postgres_migrations import has_pending_migrations
-from nobleflow.network.errors import ConfigError
 
 FAILURE_TIMEOUT_SECONDS = 1.0
 
@@ -82,9 +80,6 @@ class Watchdog:
             request_time = loop.time()
             statuses = await fetch_statuses(self._session, [leader], STATUS_TIMEOUT_SECONDS)
             response_seconds = loop.time() - request_time if statuses else 0.0
-            if not detector.is_schema_migrated and any(status.service is None for status in statuses.values()):
-                with contextlib.suppress(ConfigError, *POSTGRES_ERRORS):
-                    detector.is_schema_migrated = await self._is_schema_migrated(leader)
             state = self._state
             if state.leader.value != leader.name or self._config.member.name not in state.standby_names:
                 detector.reset_samples()
@@ -148,26 +143,16 @@ class Watchdog:
                 pass
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS / 2)
 
-    async def _connect_database(self, leader: Member, user: str, timeout_seconds: float) -> asyncpg.Connection:
-        return await asyncpg.connect(
+    async def _query_until_failure(self, leader: Member) -> None:
+        connection = await asyncpg.connect(
             host=leader.host,
             port=leader.postgres_port,
-            user=user,
-            database=user,
+            user=SUPERUSER,
+            database=SUPERUSER,
             ssl=self._context,
-            timeout=timeout_seconds,
+            timeout=_PROBE_CONNECT_TIMEOUT_SECONDS,
             command_timeout=FAILURE_TIMEOUT_SECONDS,
         )
-
-    async def _is_schema_migrated(self, leader: Member) -> bool:
-        connection = await self._connect_database(leader, LEDGER_USER, FAILURE_TIMEOUT_SECONDS)
-        try:
-            return not await has_pending_migrations(connection)
-        finally:
-            connection.terminate()
-
-    async def _query_until_failure(self, leader: Member) -> None:
-        connection = await self._connect_database(leader, SUPERUSER, _PROBE_CONNECT_TIMEOUT_SECONDS)
         try:
             await (self._watch_standbys if leader == self._config.member else self._ping_server)(connection)
         finally:
