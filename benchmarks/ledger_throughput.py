@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import heapq
+import itertools
 import multiprocessing
 import os
 import shutil
@@ -130,21 +131,21 @@ async def offer_load(step: Step) -> StepResult:
             await stack.enter_async_context(LedgerClient(step.addresses, step.link_options))
             for _ in range(step.client_count)
         ]
-        segments = [(0.0, b"")] * len(clients)
-        arrival_time, stream_index = step.start_time, 0
+        segments = [(0.0, b"", itertools.count())] * len(clients)
+        arrival_time = step.start_time
         while arrival_time < window_end or open_count:
             now = time.monotonic()
             while arrival_time <= now and arrival_time < window_end:
                 client_index = random.randrange(len(clients))
                 if now - segments[client_index][0] > SEGMENT_SECONDS:
-                    segments[client_index] = now, build_segment_id((1, 2, 3), time.time(), random)
+                    segments[client_index] = now, build_segment_id((1, 2, 3), time.time(), random), itertools.count()
                 wallet_id = f"wallet-{0 if random.random() < HOT_WALLET_SHARE else random.randrange(step.wallet_count)}"
-                receipt = build_receipt(segments[client_index][1], stream_index, wallet_id)
+                _, segment_id, stream_indexes = segments[client_index]
+                receipt = build_receipt(segment_id, next(stream_indexes), wallet_id)
                 reserve = Reserve(receipt, wallet_id, KEY_ID, MAX_TOKENS, False, receipt, random.randbytes(16), False)
                 reserve.model, reserve.created_at = MODEL, int(time.time())
                 clients[client_index].reserve(reserve, partial(handle_reserve, arrival_time, reserve, client_index))
                 arrival_time += random.expovariate(step.operations_per_second / 2)
-                stream_index += 1
                 open_count += 1
             while due_settlements and due_settlements[0][0] <= now:
                 due_time, receipt, wallet_id, client_index = heapq.heappop(due_settlements)
@@ -322,7 +323,11 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
     addresses = [f"127.0.0.1:{port}" for port in service_ports]
 
     def start_service(service_dsn: str, port: int) -> psutil.Popen:
-        options = [f"--port={port}", f"--secrets-file={secrets_file}", *["--switch-to-log"] * arguments.log]
+        options = [
+            f"--port={port}",
+            f"--secrets-file={secrets_file}",
+            "--switch-to-log" if arguments.log else "--no-switch-to-log",
+        ]
         command = [sys.executable, "-m", "nobleflow", "ledger", "serve", *options]
         service = stack.enter_context(psutil.Popen(command, env=os.environ | {"NOBLEFLOW_DSN": service_dsn}))
         stack.callback(service.terminate)

@@ -98,7 +98,7 @@ def run_service(
         export_dir = export_dir or data_dir / "exports"
     else:
         raise ConfigError("give exactly one of --data-dir (SQLite) and --dsn (PostgreSQL)")
-    starts_log = not dsn if switch_to_log is None else switch_to_log
+    starts_log = True if switch_to_log is None else switch_to_log
     retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
     tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, tls_ca_file, accepted_files_descriptor)
     require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)

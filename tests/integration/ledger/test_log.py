@@ -136,6 +136,14 @@ async def damage_row(database, random):
             file.execute(sql)
 
 
+async def read_pages(service):
+    async def read_rows():
+        async with service.storage.verify_reads():
+            return {name: dict(rows) async for name, rows in service.storage.scan_prefix(b"")}
+
+    return await service.call(read_rows)
+
+
 async def assert_equal_scans(service, reference, random):
     for operation in (
         protocol.Audit(),
@@ -192,6 +200,7 @@ async def test_random_history_with_faults_gives_the_answers_of_the_tables(
     assert batch_index > table_batch_count + 40
     assert await database.run_sql("SELECT min(sequence) > 10 FROM batches") == [(True,)]
     await assert_equal_scans(services[1], reference, random)
+    assert await read_pages(services[0]) == await read_pages(start_service(database))
 
     open_receipts = (await reference.scan(protocol.ListReceipts(only_open=True, limit=5000))).receipts
     for name, service in ("log", services[0]), ("tables", reference):
@@ -221,14 +230,24 @@ async def test_switch_waits_for_the_cluster_version_and_ends_every_use_of_the_ta
 
 
 @with_log
-async def test_refunds_of_a_release_without_budgets_reduce_them_once_after_the_switch(database, start_service):
+async def test_refunds_of_a_release_without_budgets_reduce_them_once_after_the_switch(
+    database, start_service, monkeypatch
+):
     tables = start_service(replace(database, has_log=False))
     await tables.commit(protocol.CreateWallets(["alice"], 10**6), protocol.Refund("alice", "earlier", 500_000))
     await database.change_rows("DELETE FROM fences")
     await tables.commit(protocol.Refund("alice", "later", 250_000))
 
     services = await start_log(start_service, database), start_service(database)
-    await asyncio.gather(*(service.call(service.storage.import_tables) for service in services))
+    run_steps = services[0].storage.run_steps
+
+    async def repeat_steps(steps):
+        await services[1].call(services[1].storage.run_steps, steps)
+        await run_steps(steps)
+
+    monkeypatch.setattr(storage, "SCAN_ROW_COUNT", 1)
+    monkeypatch.setattr(services[0].storage, "run_steps", repeat_steps)
+    await services[0].storage.import_tables()
 
     reserve = build_reserve(20_000)
     await services[0].commit(reserve, protocol.Settle(reserve.receipt, 20_000, None, 0, is_undelivered=True))
@@ -299,13 +318,13 @@ async def test_service_forgets_the_batches_that_a_restored_database_lacks(databa
     backup = replace(await copy_database(database), has_log=True)
     await service.commit(protocol.Deposit("alice", "lost", 5))
     for index in range(later_batch_count):
-        await start_service(backup).commit(protocol.Deposit("alice", f"later-{index}", 100))
+        await start_service(backup).commit(protocol.CreateWallets([f"later-{index}"], 100))
 
     service.storage.close()
     service.storage.tables = backup.create_storage().tables
 
     [result] = await service.commit(protocol.GetWallets(["alice"]))
-    assert result.wallets[0].balance == 10**6 + 100 * later_batch_count
+    assert result.wallets[0].balance == 10**6
 
 
 @with_log

@@ -1,6 +1,5 @@
 """The lists and reports of a ledger that has switched to the log."""
 
-import asyncio
 import heapq
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Sequence
@@ -137,7 +136,7 @@ async def list_self_dealing(log: LogStorage, operation: ListSelfDealing) -> Self
                 sums = [(*pair, *_unpack_sums(packed)) for pair, packed in group.items()]
                 pairs += select_suspicious_pairs(sums, operation.min_paid)
                 pairs = heapq.nsmallest(operation.limit, pairs, lambda row: (-row.paid, row.wallet_id, row.worker_id))
-                await asyncio.sleep(0)
+                await log.yield_to_writer()
     return SelfDealingReport(pairs)
 
 

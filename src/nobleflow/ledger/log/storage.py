@@ -123,9 +123,16 @@ class LogStorage:
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         return await self.tables.read_snapshot(*queries)
 
+    async def yield_to_writer(self) -> None:
+        """A scan calls it between its steps, so that none runs between those of a transaction."""
+        await asyncio.sleep(0)
+        async with self._lock:
+            pass
+
     async def scan_rows(self, selection: str, after: object) -> AsyncIterator[Sequence[Row]]:
         """Yield the rows whose first column is above `after`. It must be a key, and `selection` ends in a condition."""
         while rows := await self._read_rows(selection, after):
+            await self.yield_to_writer()
             yield rows
             after = rows[-1][0]
 
@@ -156,7 +163,7 @@ class LogStorage:
                 if undo_log and (values := undo_log.values.get(name)):
                     page_rows = {key: value for key, value in (page_rows | values).items() if value is not None}
                 yield name, page_rows
-                await asyncio.sleep(0)
+                await self.yield_to_writer()
 
     async def scan_prefix(self, prefix: bytes, undo_log: UndoLog | None = None) -> AsyncIterator[tuple[bytes, Rows]]:
         async for page in self.scan_pages(await self.list_page_names(prefix, prefix + b"\xff"), undo_log):
