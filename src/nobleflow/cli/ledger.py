@@ -75,12 +75,12 @@ def run_service(
     retention_days: RetentionDaysOption = DEFAULT_RETENTION_DAYS,
     export_dir: ExportDirOption = None,
     switch_to_log: Annotated[
-        bool | None,
+        bool,
         typer.Option(
             envvar="NOBLEFLOW_SWITCH_TO_LOG",
-            help="Store the ledger as a log from cluster version 2 on, for good. Default: only with SQLite.",
+            help="Store the ledger as a log from cluster version 2 on, which cannot be undone.",
         ),
-    ] = None,
+    ] = True,
     tls_cert_file: TlsCertFileOption = None,
     tls_key_file: TlsKeyFileOption = None,
     tls_ca_file: TlsCaFileOption = None,
@@ -98,7 +98,6 @@ def run_service(
         export_dir = export_dir or data_dir / "exports"
     else:
         raise ConfigError("give exactly one of --data-dir (SQLite) and --dsn (PostgreSQL)")
-    starts_log = True if switch_to_log is None else switch_to_log
     retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
     tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, tls_ca_file, accepted_files_descriptor)
     require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)
@@ -111,7 +110,7 @@ def run_service(
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
         service_task = asyncio.create_task(
             serve_ledger(
-                LogStorage(storage, starts_log=starts_log), address, options, retention, writers, activity_descriptor
+                LogStorage(storage, starts_log=switch_to_log), address, options, retention, writers, activity_descriptor
             )
         )
         for signal_number in (signal.SIGINT, signal.SIGTERM):

@@ -20,7 +20,7 @@ from nobleflow.ledger.storage.interface import StorageUnavailableError
 
 MIN_LOG_BYTES = 16 << 20
 """No page is stored while the log is shorter. Its replay takes under a second."""
-FLUSH_RATIO = 1.5
+FLUSH_RATIO = 2.5
 """Bytes of pages for each byte of the log. A higher one shortens the log and a cold start, and costs CPU time."""
 PAGE_COST_BYTES, BATCH_COST_BYTES = 8192, 1024
 """The fixed costs of storing a page, and of replaying a batch."""
