@@ -68,7 +68,7 @@ index, so all successors sat on four machines. [Overload](overload.md) has the o
 | Change | Gain by itself | Cost |
 |---|---|---|
 | A link reset advances only the streams with a job at that peer, and a failed redial none. A dead peer is no longer probed, which had kept it failing for ever. | Resets took 2.3 µs per token after a kill at the peak. They now cost one comparison per stream, once. | |
-| A busy leader deals its streams to four open segments, each with another first follower, which wins the takeover. | Busiest survivor 1.25 times the mean instead of 1.9. Below 200 streams there is one segment, and it is still 1.7 to 2.2. | Four followers instead of two: 227 calm frames instead of 157, and 3 to 7% of CPU in the table above. `MAX_OPEN_SEGMENTS = 2` takes that back, and had the longer storm tail in all three clusters. |
+| A busy leader deals its streams to four open segments, each with another first follower, which wins the takeover. | Busiest survivor 1.25 times the mean instead of 1.9. Below 200 streams there is one segment, and it is still 1.7 to 2.2. | Four followers instead of two: 227 calm frames instead of 157, and 3 to 7% of CPU in the table above. `MAX_OPEN_SEGMENTS = 2` takes that back, and had the longer storm tail in all three clusters. It was [later removed](two-followers.md). |
 | The routers' order rotates from one process index to the next. | Among 24 or 32 routers of four, the successors are on at least eight machines instead of four. | More pairs of machines share a segment. With 16 routers, a few have only 14 distinct successors. |
 | A process's workers keep their spare connections on about 16 processes. Together, a router's processes still cover many. | A new leader gets runs from 16 peers instead of all. Not measured alone. | Those 16 get a quarter more workers. |
 | The pacer (`router/core/pacing.py`): at most 300 token frames to non-neighbors, and confirmations of leases ride in other frames. | After a kill among 64: mean 970 to 713 frames, busiest process 3,368 to 2,174, busiest router 9,489 to 6,538. Storm: 473 to 441. | With more than 18 such peers, their tokens wait up to three ticks. |

@@ -48,4 +48,4 @@ ticks, and a review of the 75 ms for which [entries stand in for heartbeats](cel
 | 1 | 23.5, 24.4 | 0.96, 1.02 | 1.12, 1.18 | 1.02, 1.04 | 147, 147 | 1.21, 1.25 |
 
 One segment saves 8 to 9%, but the median stall after the kill is 0.17 to 0.19 s longer, probably because one survivor takes over everything. These are only two runs each. They agree with
-[the earlier three clusters](cells.md), and not with a prototype's single pair, which had a p99 of 0.76 s against 1.0. Two followers need a faster takeover first.
+[the earlier three clusters](cells.md), and not with a prototype's single pair, which had a p99 of 0.76 s against 1.0. Two followers need a faster takeover first, which [followed](two-followers.md).

@@ -13,7 +13,7 @@ So few routers hide what frames cost, so `python -m benchmarks.takeover` kills o
 and 25 µs for a message. There **the election took 0.6 s.** The dead process's clients and workers reach every survivor, and each asked all members, again and again. Both candidates got
 5,000 useless messages in 1,500 frames a second, and each of the election's eight steps waited 0.1 s behind them.
 
-The election lost that race because a link reset only queued the pre-vote, which left with the next tick. The first workers are back within one.
+After the election, the leader answered every frame with one of its own, and sent or received over 4,000 in the first second.
 
 ## Changes
 | Change | Why |
@@ -24,7 +24,38 @@ The election lost that race because a link reset only queued the pre-vote, which
 | A process with a tick replies once to all frames of one pass of its event loop. | The busier the leader is, the more replies share a frame. |
 | Consecutive batches of relayed runs are merged. | Each stream's backlog was a batch, at 45 µs. |
 
-The measurements of each change follow below.
+| Simulated, seeds 11 to 13 | Stall p50, s | p99 | Frames of the busiest process in the first second | Of the whole cluster |
+|---|---|---|---|---|
+| Before, four segments | 1.25, 1.19, 1.24 | 1.33, 1.31, 1.37 | 3,500 to 3,800 | 13,100 to 13,500 |
+| Before, one segment | 1.49, 1.49, 1.32 | 1.56, 1.61, 1.59 | 3,200 to 4,300 | 7,700 to 8,200 |
+| **All changes, one segment** | **0.81, 0.86, 0.76** | **1.01, 1.06, 0.98** | 2,400 to 2,500 | 4,500 to 4,800 |
+| - without shared replies | 1.14, 1.17, 1.10 | 1.27, 1.26, 1.26 | 4,200 to 4,600 | 6,600 to 6,900 |
+| - without known leaders, and so without the early check | 0.96, 1.04, 0.89 | 1.14, 1.11, 1.11 | 2,800 to 3,100 | 6,100 to 6,600 |
+| - without the early check | 0.86, 0.91, 0.81 | 1.11, 1.10, 1.04 | 2,600 to 2,900 | 4,800 to 5,000 |
+| - without the immediate pre-vote | 0.82, 0.86, 0.96 | 1.06, 1.06, 1.05 | 2,400 to 2,500 | 4,600 to 6,100 |
+| - without merged runs | 0.84, 0.89, 0.77 | 1.01, 1.04, 0.97 | 2,400 to 2,500 | 4,500 to 4,800 |
+
+**More successors no longer help.** With all changes and processes that were 70% busy, two seeds had a median stall of 0.89 and 0.92 s with one segment, 0.98 and 1.04 s with two,
+and 0.92 and 0.95 s with four (commit e4b56a5d, whose benchmark has `--open-segments`). Each successor talks to every process whatever its share of the streams, and
+two successors are each other's only follower. So the code for several open segments is deleted.
+
+The one successor is still saturated for most of a second. Afterwards it is 76% busy instead of 63%, until the relayed streams end. The model does not charge it for leading their tokens.
+
+
+## Entries between ticks
+On 16 real routers in a storm, a process then still received 66 frames of entries a second, where two leaders and 20 ticks explain 40. By that profile a frame cost 0.3 ms at its two
+ends and a log write 0.35 ms, so each further entry costs the three members over 2 ms. The simulator named their causes, among eight processes with 170 workers each:
+
+| Per process and second in the storm, seeds 1 and 2 | Entries | Log writes | Frames sent |
+|---|---|---|---|
+| Before | 31.0, 28.7 | 48.6, 41.7 | 226, 211 |
+| The proposal waits for the peers that relayed runs two ticks ago, instead of one | 25.6, 25.5 | 37.1, 36.0 | 210, 199 |
+| And local runs ask for an entry between ticks only if they end a wait | 23.1, 23.8 | 29.6, 31.6 | 187, 184 |
+| Dropped: renewals of groups also wait up to a tick for another frame | 23.1, 23.8 | 29.6, 31.6 | 183, 179 |
+
+With [alternating reads](alternating-reads.md), a peer's runs come in every second tick. So it was never awaited, each of its frames caused an entry, and a `NoRuns` followed
+in the next tick. And a connection that is read at once for one stream's handoff also carries its worker's other streams, each of whose tokens caused an entry.
+The renewals' four frames are not worth a tick of each lease's margin.
 
 ## Not built
 | Option | Why not |
@@ -32,4 +63,6 @@ The measurements of each change follow below.
 | Moving the dead process's workers and clients to the successor, so that relaying ends | It would then carry twice the sockets, which cost far more than relaying. The relayed streams end within about 15 s, and new ones are local. |
 | The leader delays its answer to `Subscribe` until it has confirmed its leadership | It saves one more frame, but `Unsubscribe` could overtake the subscription. |
 | Only one search for each segment while it has no leader | An ended stream needs no leader, and would wait behind the others. |
+| Reading all workers that relay to one leader in the same tick | It would save up to half of the 45 frames of runs, about 1% of the CPU by calculation. But a worker's send window would be wrong for a moment after each handoff. |
+| Half as much gossip in small clusters | Under 1% by calculation, for older loads and less margin in the detection of failures |
 | The leader keeps the runs of streams without a reader | It saves the round trip to the registry, but is a second copy of the run history beside the fence. |

@@ -11,6 +11,7 @@ from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import load as core_load
 from nobleflow.router.core import router_core as core
 from nobleflow.router.core.config import CoreConfig
+from nobleflow.router.core.ticks import NoRuns
 from nobleflow.scheduling.policy.losses import LossMonitor
 from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.clients import Client
@@ -197,6 +198,40 @@ def test_loaded_process_reads_a_decoding_worker_in_every_second_tick(loaded_clus
     latency_seconds = measure_latency(loaded_cluster, loaded_cluster.routers[router_index])
 
     assert 1.5 * TICK_SECONDS < latency_seconds < 2 * TICK_SECONDS + COMMIT_SECONDS + MAX_JITTER_SECONDS
+
+
+def start_steady_stream(cluster, router):
+    client = cluster.open_stream(router=router, answer_length=900, max_tokens=900)
+    cluster.run_until(lambda: len(client.token_ids) > 20)
+    return client
+
+
+def test_runs_that_are_relayed_in_every_second_tick_cause_no_further_frame(loaded_cluster):
+    start_steady_stream(loaded_cluster, loaded_cluster.routers[1])
+    leader, frame_counts = loaded_cluster.routers[1].processes[0], loaded_cluster.network.frame_counts
+    frame_counts.clear()
+    proposals = []
+
+    def record_proposal(is_between_ticks, propose_entries=leader.core._ticks._propose_entries):
+        proposals.append(is_between_ticks)
+        propose_entries(is_between_ticks)
+
+    leader.core._ticks._propose_entries = record_proposal
+    loaded_cluster.advance_time(20 * TICK_SECONDS)
+
+    assert proposals == [False] * 20
+    assert frame_counts[NoRuns] == 0
+
+
+def test_urgent_connection_causes_no_entry_between_ticks_for_its_steady_streams(busy_cluster):
+    router = busy_cluster.routers[0]
+    start_steady_stream(busy_cluster, router)
+    busy_cluster.workers[0].link.is_urgent = True
+    write_count = router.write_count
+
+    busy_cluster.advance_time(20 * TICK_SECONDS)
+
+    assert router.write_count - write_count < 25
 
 
 def count_reports(cluster, monkeypatch):

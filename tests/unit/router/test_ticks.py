@@ -110,28 +110,30 @@ def test_write_that_waits_for_a_leader_is_not_lost_when_the_process_becomes_idle
 
 @pytest.mark.parametrize(
     ("arrival_time", "expected_proposal_times"),
-    [(85, [85, 130]), (78, [80, 130]), (95, [90, 95, 120])],
+    [(125, [125, 160, 210]), (118, [120, 160, 210]), (135, [130, 135, 160, 200])],
     ids=["on_time", "early", "late"],
 )
-def test_proposal_waits_for_the_peers_whose_runs_were_in_time(arrival_time, expected_proposal_times):
+def test_proposal_waits_for_the_peers_whose_runs_were_in_time_two_ticks_ago(arrival_time, expected_proposal_times):
     process = Process()
     process.receive_runs(42, RELAY_ID)
 
     process.receive_runs(arrival_time, RELAY_ID)
-    process.run_until(135)
+    process.run_until(215)
 
-    assert process.proposal_times == process.write_times == [40, 42, *expected_proposal_times]
+    assert process.proposal_times == process.write_times == [40, 42, 80, *expected_proposal_times]
 
 
-def test_proposal_does_not_wait_for_a_peer_that_has_no_runs():
+@pytest.mark.parametrize(("arrival_time", "expected_proposal_time"), [(123, 123), (118, 120)])
+def test_proposal_does_not_wait_for_a_peer_that_has_no_runs(arrival_time, expected_proposal_time):
     process = Process()
     process.receive_runs(42, RELAY_ID)
-    process.run_until(83)
+    process.receive_runs(82, RELAY_ID)
+    process.run_until(arrival_time)
 
     process.schedule.run_barrier.remove_peer(RELAY_ID)
-    process.run_until(135)
+    process.run_until(215)
 
-    assert process.proposal_times == [40, 42, 83, 120]
+    assert process.proposal_times == [40, 42, 80, 82, expected_proposal_time, 170, 200]
 
 
 def test_proposals_between_ticks_start_at_once_and_have_a_bounded_rate():

@@ -100,7 +100,7 @@ class FramePacer:
         if process_id not in self._neighbor_ids and not _TOKEN_TYPES.isdisjoint(types):
             self._token_times[process_id] = self._tick_started_at
             if self._token_interval_seconds and RelayRuns in types:
-                messages.append(NoRuns())  # The receiver must not wait for runs in its next tick.
+                messages.append(NoRuns())  # The receiver must not wait for runs in a later tick.
         return messages
 
 

@@ -1,5 +1,6 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from math import inf
 from random import Random
@@ -45,7 +46,7 @@ from nobleflow.router.core.load import (
     needs_alternating_reads,
 )
 from nobleflow.router.core.pacing import FramePacer
-from nobleflow.router.core.ticks import NoRuns, TickSchedule, TickTime, Timers
+from nobleflow.router.core.ticks import RELAY_PERIOD_TICKS, NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
@@ -231,7 +232,8 @@ class RouterCore:
         self._is_reply_scheduled = False
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
-        self._relay_receiver_ids: set[ProcessId] = set()
+        self._relay_receiver_ids: deque[set[ProcessId]] = deque([set()] * RELAY_PERIOD_TICKS, RELAY_PERIOD_TICKS)
+        """Of the last ticks, the oldest first."""
         self._stream_check_count = 0
         self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
         self._resumed_at = -inf
@@ -503,9 +505,9 @@ class RouterCore:
             if now + tick_seconds / 2 >= self._pauses.checked_at + self._get_timer_interval():
                 self._check_timeouts(now)
             receiver_ids = self._outbox.find_receivers(RelayRuns)
-            for process_id in self._relay_receiver_ids - receiver_ids:
+            for process_id in self._relay_receiver_ids[0] - receiver_ids:
                 self._outbox.send(process_id, NoRuns())
-            self._relay_receiver_ids = receiver_ids
+            self._relay_receiver_ids.append(receiver_ids)
             self._send_messages()
 
     def _propose_entries(self, is_between_ticks: bool) -> None:
@@ -602,8 +604,8 @@ class RouterCore:
         for message in messages:
             message_type = type(message)
             if message_type in _LEADER_TYPES:
-                if message_type is RelayRuns:
-                    self._ticks.request_proposal()
+                if message_type is RelayRuns and sender_id != self._info.process_id:
+                    self._ticks.request_proposal()  # They have already waited for their registry's tick.
                 self._dispatcher.receive_worker_message(sender_id, message, now)
             elif message_type in _READER_TYPES:
                 self._reader_registry.receive_message(sender_id, message, now)

@@ -5,6 +5,7 @@ shares with its peers. It proposes when it has the runs that they relay to it, a
 a token waits for one tick on any path.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from math import floor, inf
 from typing import Protocol
@@ -14,6 +15,9 @@ from nobleflow.journal.messages import Append
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.messages import RelayRuns
+
+RELAY_PERIOD_TICKS = 2
+"""A loaded process reads each worker in every second tick, so its runs for one leader repeat with this period."""
 
 # Shares of a tick.
 _MAX_WAIT_SHARE = 0.25
@@ -27,7 +31,7 @@ _REPLAY_SHARE = 0.125
 
 
 class NoRuns(RelayMessage, tag="no_runs"):
-    """The sender relayed runs in its previous tick and has none in this one, so the receiver need not wait."""
+    """The sender relayed runs RELAY_PERIOD_TICKS ago and has none in this tick, so the receiver need not wait."""
 
 
 class TickTime(RelayMessage, tag="t"):
@@ -47,22 +51,23 @@ class Timers(Protocol):
 
 
 class _Barrier:
-    """Delays a step until each peer whose frame was in time for the previous tick has sent one for this tick."""
+    """Delays a step until each peer whose frame was in time `period_ticks` ago has sent one for this tick."""
 
-    def __init__(self, clock: Clock, timers: Timers, run_step: Callable[[], None]) -> None:
+    def __init__(self, clock: Clock, timers: Timers, run_step: Callable[[], None], period_ticks: int) -> None:
         self.awaited_ids: set[ProcessId] = set()
         self._clock = clock
         self._timers = timers
         self._run_step = run_step
         self._arrival_times: dict[ProcessId, float] = {}
-        self._regular_ids: set[ProcessId] = set()
+        self._regular_ids: deque[set[ProcessId]] = deque((set() for _ in range(period_ticks)), period_ticks)
+        """The peers that were in time for each of the last ticks, the oldest first."""
         self._deadline = -inf
 
     def start_waiting(self, tick_started_at: float, timeout_seconds: float) -> None:
         early_ids = {peer_id for peer_id, time in self._arrival_times.items() if time >= tick_started_at}
         self._arrival_times.clear()
-        self.awaited_ids = self._regular_ids - early_ids if timeout_seconds else set()
-        self._regular_ids = early_ids
+        self.awaited_ids = self._regular_ids[0] - early_ids if timeout_seconds else set()
+        self._regular_ids.append(early_ids)
         self._deadline = self._clock.monotonic() + timeout_seconds
         if self.awaited_ids:
             self._timers.call_later(timeout_seconds, self.stop_waiting)
@@ -70,21 +75,25 @@ class _Barrier:
             self._run_step()
 
     def record_frame(self, sender_id: ProcessId) -> None:
-        now = self._clock.monotonic()
-        if now <= self._deadline or self.awaited_ids:
-            self._regular_ids.add(sender_id)
+        if self._is_in_time():
+            self._regular_ids[-1].add(sender_id)
         else:
-            self._arrival_times[sender_id] = now
+            self._arrival_times[sender_id] = self._clock.monotonic()
         self._remove_awaited_peer(sender_id)
 
     def remove_peer(self, peer_id: ProcessId) -> None:
-        self._regular_ids.discard(peer_id)
+        """Expect no frame in a period from now, or in the next tick if this call is too late for the present one."""
+        self._regular_ids[-1 if self._is_in_time() else 0].discard(peer_id)
+        self._arrival_times.pop(peer_id, None)
         self._remove_awaited_peer(peer_id)
 
     def stop_waiting(self) -> None:
         if self.awaited_ids:
             self.awaited_ids.clear()
             self._run_step()
+
+    def _is_in_time(self) -> bool:
+        return self._clock.monotonic() <= self._deadline or bool(self.awaited_ids)
 
     def _remove_awaited_peer(self, peer_id: ProcessId) -> None:
         if self.awaited_ids == {peer_id}:
@@ -106,8 +115,8 @@ class TickSchedule:
         """`propose_entries` is told whether the call is between two ticks."""
         self.tick_seconds = 0.0
         """0 while the process is idle."""
-        self.run_barrier = _Barrier(clock, timers, self._run_proposal)
-        self.entry_barrier = _Barrier(clock, timers, self._start_write)
+        self.run_barrier = _Barrier(clock, timers, self._run_proposal, RELAY_PERIOD_TICKS)
+        self.entry_barrier = _Barrier(clock, timers, self._start_write, 1)
         self._clock = clock
         self._timers = timers
         self._read_input = read_input

@@ -97,6 +97,7 @@ class WorkerSession:
         if event == IngressEvent.PREFILLED:
             self._record_prefill(job, now)
         elif event == IngressEvent.DECODING:
+            self._context.outbox.request_proposal()  # Only a token that ends a wait needs an entry before the tick.
             self.jobs.set_urgent(job, is_urgent=False)
             if job.is_stalled or job.is_prefilling:
                 self._record_decoding(job, now)
@@ -276,6 +277,7 @@ class WorkerSession:
         if token_ids or finish_code:
             batch = build_run_batch(command.writer_handle, job.epoch, command.next_offset, token_ids, finish_code)
             self._context.outbox.send(leader_id, RelayRuns(batch))
+            self._context.outbox.request_proposal()
 
     def _find_held_tokens(self, job: Job, command: AssignJob) -> tuple[list[int], int]:
         """Return the tokens from the leader's offset on that the worker need not send again, and a finish code."""
