@@ -48,3 +48,8 @@ the accepted requests/s and the attempts per request. The clients hedge, take 42
 - **A ledger whose every answer takes over 1.5 s** was throttled to a few calls per process, until [known-16](bugs/known-16-constant-latency-is-throttled.md).
 
 On real processes, with 50 requests/s and a proxy that passes 40 operations/s, 48% of the operations belonged to an answer before, and 85% after.
+
+## A third of the window for the other wallets
+While one wallet overloaded the ledger, six seeds accepted 69 to 100% of the other wallets' requests in time, and the test requires 70%. They were first in the queue, but that
+wallet had filled the window, which then shrank and stayed full for over 1.5 s. A wallet with most of the waiting requests now leaves a third of the window
+free. Eight seeds then accept 81 to 100%.

@@ -129,9 +129,12 @@ class Admission:
             if not reader.is_closed:
                 self._queue_request(request, reader)
         while self._queue and self._has_free_window():
-            request, reader, _ = self._queue.take_request()
-            if not reader.is_closed:
-                self._start_request(request, reader)
+            # A full window may stay so for seconds, so one wallet's requests leave a third of it to the others.
+            is_window_low = not self._has_free_window(len(self.pending_requests) // 2)
+            if (queued := self._queue.take_request(skips_dominant_wallet=is_window_low)) is None:
+                break
+            if not queued.reader.is_closed:
+                self._start_request(queued.request, queued.reader)
         for request, reader, _ in self._queue.take_excess_requests(self._context.ledger.get_outage_seconds(), now):
             if not reader.is_closed:
                 self._shed_request(request, reader)
@@ -144,8 +147,8 @@ class Admission:
 
     # The steps.
 
-    def _has_free_window(self) -> bool:
-        return self._context.ledger.get_free_window() > len(self._window_claims)
+    def _has_free_window(self, spare_count: int = 0) -> bool:
+        return self._context.ledger.get_free_window() > len(self._window_claims) + spare_count
 
     def _queue_request(self, request: NewStream, reader: Reader) -> None:
         if not self._queue and self._has_free_window():

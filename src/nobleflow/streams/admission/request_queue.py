@@ -21,6 +21,8 @@ _OVERLOAD_WAIT_SECONDS = 0.8
 """A saturated ledger frees the window about this often."""
 _MINOR_WALLET_WAIT_SECONDS = 2 * _OVERLOAD_WAIT_SECONDS
 """For a wallet with less than half of the mean number of requests. It must not miss its turn because of the others."""
+_DOMINANT_REQUEST_COUNT = 16
+"""A wallet is dominant if it has more waiting requests than this, and more than all other wallets together."""
 
 
 class QueuedRequest(NamedTuple):
@@ -50,9 +52,13 @@ class RequestQueue:
         self._wallet_queues[request.wallet_id].append(QueuedRequest(request, reader, now))
         self._request_count += 1
 
-    def take_request(self) -> QueuedRequest:
+    def take_request(self, *, skips_dominant_wallet: bool) -> QueuedRequest | None:
         """Wallets take turns. The newest request goes first, because the oldest may time out after its reservation."""
-        wallet_id, queue = self._wallet_queues.popitem(last=False)
+        max_count = max(_DOMINANT_REQUEST_COUNT, self._request_count / 2) if skips_dominant_wallet else inf
+        wallet_id = next((key for key, queue in self._wallet_queues.items() if len(queue) <= max_count), None)
+        if wallet_id is None:
+            return None
+        queue = self._wallet_queues.pop(wallet_id)
         if len(queue) > 1:
             self._wallet_queues[wallet_id] = queue
         self._request_count -= 1
