@@ -298,6 +298,22 @@ async def test_ledger_of_an_earlier_release_is_whole_after_the_switch(database, 
     assert (report.balances, report.reserved, report.violations) == (expected[1].balances - len(receipts), 0, [])
 
 
+@with_log
+async def test_only_a_replay_from_the_start_is_reported(database, start_service):
+    async def observe_replay():
+        task, observations = asyncio.create_task(follower.open()), set()
+        while not task.done():
+            observations.add(follower.is_replaying)
+            await asyncio.sleep(0)
+        await task
+        return observations
+
+    service, follower = await start_log(start_service, database), start_service(database).storage
+    assert await observe_replay() == {False, True}
+    await service.commit(build_reserve())
+    assert await observe_replay() == {False}
+
+
 async def test_backup_in_progress_delays_the_switch_but_no_request(postgres_database, start_service):
     await raise_version(start_service(postgres_database))
     backup = await asyncpg.connect(postgres_database.dsn)

@@ -7,8 +7,9 @@ from pathlib import Path
 
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import PORT_COUNT, Member
-from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
 from nobleflow.ledger.node.status import create_session, fetch_statuses, serve_status
+from nobleflow.ledger.service.activity import ServiceActivity
 
 
 async def test_connection_that_outlives_an_attempt_never_gets_its_status(tmp_path: Path, allocate_port) -> None:
@@ -24,3 +25,11 @@ async def test_connection_that_outlives_an_attempt_never_gets_its_status(tmp_pat
         response = await reader.read(1 << 16)
         assert b"ended" not in response and not response.startswith(b"HTTP/1.1 200")
         await reader.read()  # The server closes the connection, so the client cannot reuse it.
+
+
+def test_ledger_is_degraded_while_the_service_of_a_standby_replays_its_log() -> None:
+    roles = {"first": "primary", "second": "synchronous_standby", "third": "synchronous_standby"}
+    statuses = {name: NodeStatus(attempt_id=name, role=role) for name, role in roles.items()}
+    assert is_fully_replicated(statuses)
+    statuses["third"].service = ServiceActivity(is_replaying=True)
+    assert not is_fully_replicated(statuses)

@@ -43,6 +43,7 @@ class LogStorage:
         self.retention_lock = asyncio.Lock()
         """Held while receipts are deleted, and by a scan that this would interrupt."""
         self._starts_log = starts_log
+        self._follow_discard_count: int | None = None
         self._cache = PageCache()
         self._lock = asyncio.Lock()
         self._import_cursors: dict[str, str] | None = None
@@ -55,6 +56,11 @@ class LogStorage:
     @property
     def is_new(self) -> bool:
         return self.tables.is_new
+
+    @property
+    def is_replaying(self) -> bool:
+        """Whether it is filling an empty cache."""
+        return self._follow_discard_count not in (None, self._cache.discard_count)
 
     async def open(self) -> None:
         """On a standby it replays the log before it fails, so that a promotion finds the cache current."""
@@ -232,7 +238,11 @@ class LogStorage:
                 yield from self._cache.follow_log(head)
 
         if self.tables.has_log:
-            await self.tables.read_steps(follow_log())
+            self._follow_discard_count = self._cache.discard_count
+            try:
+                await self.tables.read_steps(follow_log())
+            finally:
+                self._follow_discard_count = None
         else:
             self._cache.discard_pages()
 

@@ -23,6 +23,8 @@ class ServiceActivity(Struct):
     """Times that a failed batch made the service inactive."""
     has_damaged_page: bool = False
     """Whether the service has repaired a table, or has found damage that it cannot repair."""
+    is_replaying: bool = False
+    """It reads the log from its start, so it could not take over at once."""
 
 
 async def report_activity(descriptor: int, get_activity: Callable[[], ServiceActivity]) -> None:

@@ -140,6 +140,7 @@ class LedgerService:
             refused_request_count=self._refused_request_count,
             failure_count=self._failure_count,
             has_damaged_page=self._storage.damage.is_confirmed,
+            is_replaying=isinstance(self._storage, LogStorage) and self._storage.is_replaying,
         )
 
     def accept_link(self, link: Link) -> "_Session":
