@@ -38,6 +38,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and what each change gained |
 | [Tick](tick.md) | A long tick that delays no handoff, and a longer tick and the hold as reserves |
 | [Alternating reads](alternating-reads.md) | Half of the decoding workers in each tick, instead of a longer tick |
+| [Send windows](send-windows.md) | Workers that send in phase with the reads, and what that costs |
 | [Cheaper routers](cheaper-routers.md) | The cost of 0.5.0's fixes, two regressions, a tick of 80 ms, and two followers |
 | [Delayed ACKs](delayed-acks.md) | Verifying a reader without waiting 40 ms |
 | [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |

@@ -306,3 +306,12 @@ a core for its 1 ms tick.
   three round trips instead of one. They now connect in the first.
 - Routers began to pad chunk sizes with zeros. The native parser refused those, so Python parsed every event: correct
   results, and an invalid run. A test now feeds it a real router's bytes.
+
+## A fourth pass: fewer packets
+The generator's cost follows the product's packets, so [alternating reads and send windows](alternating-reads.md#results) took it from 20.6, 18.4 and 15.1 µs per token to 15.0, 13.1 and 11.2, or by 26 to 29%.
+Its native workers follow the same windows, which the differential test checks. **Its own code became no cheaper,** and [two runs of the peak](peak-on-16-routers.md) were still invalid. A report now names each late process and its CPU use.
+
+Python is a quarter of a profile before that change: prefill steps 9%, routers' frames 8%, and clients' requests and ends 8%. Native pings would save an estimated 4%, and were not built.
+
+In one run on a busy machine we recorded where each lag over 18 ms went. In the 25 longest, writes to the history took at most 1 ms. Several coincided with `MADV_COLLAPSE`, whose thread took up to 74 ms of the process's own CPU
+at a time. That run was late for only 0.14% of the time, so the collapse stayed. It is the first thing to remove if runs fail narrowly.

@@ -57,3 +57,19 @@ def test_worker_whose_frame_is_awaited_is_not_postponed(row_index, field, value)
     run_tick(ingress, 0)
 
     assert rows[0].next_read_at <= NOW
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.01, 0.07, 0.26])
+@pytest.mark.parametrize("worker_index", [0, 1])
+def test_frames_of_a_send_window_arrive_around_the_tick_that_reads_the_worker(round_trip_seconds, worker_index):
+    ingress = Ingress(Random(0))
+    worker, schedule = [add_decoding_worker(ingress)[0] for _ in range(2)][worker_index], ingress.read_schedule
+    worker.round_trip_seconds, worker.deviation_seconds, schedule.is_alternating = round_trip_seconds, 0.005, True
+    schedule.start_tick(7, NOW, TICK_SECONDS, NOW)
+    read_time = NOW + TICK_SECONDS * (worker.next_read_at > NOW)
+
+    window = schedule.build_window(worker, NOW + 0.003, is_losing_workers=False)
+
+    first_arrival_time = NOW + 0.003 + window.delay_seconds + round_trip_seconds
+    lead_seconds = (read_time - first_arrival_time) % window.period_seconds
+    assert 0.015 < lead_seconds < window.duration_seconds < 0.04

@@ -42,3 +42,12 @@ def test_busy_process_that_keeps_up_and_one_long_pause_shed_nothing():
     shedder.record_utilization(0.5, STREAM_COUNT)
 
     assert shedder.stream_limit == inf
+
+
+def test_loaded_process_ends_its_long_tick_at_a_higher_utilization():
+    for stream_count, utilization, is_long_tick_expected in [(100, 0.74, True), (900, 0.74, False), (900, 0.8, True)]:
+        shedder = LoadShedder()
+        for ratio in [0.9] * 16 + [utilization] * 16:
+            shedder.record_utilization(ratio, stream_count)
+
+        assert shedder.needs_long_tick == is_long_tick_expected

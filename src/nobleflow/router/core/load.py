@@ -12,6 +12,8 @@ SEND_WINDOW_UTILIZATION = 0.65
 _LONG_TICK_START_UTILIZATION = 0.85
 _LONG_TICK_END_UTILIZATION = 0.66
 """A long tick saves about a sixth, so it ends when the usual one would stay just below the first value."""
+_LOADED_LONG_TICK_END_UTILIZATION = 0.76
+"""With alternating reads it saves only a twelfth, and adds twice the latency."""
 _MIN_HOLD_UTILIZATION = 0.85
 _SATURATED_UTILIZATION = 0.92
 _SATURATED_LAG_SECONDS = 0.015
@@ -65,7 +67,9 @@ class LoadShedder:
     def record_utilization(self, ratio: float, stream_count: int) -> None:
         """Called four times a second."""
         self.utilization += (ratio - self.utilization) / 3
-        threshold = _LONG_TICK_END_UTILIZATION if self.needs_long_tick else _LONG_TICK_START_UTILIZATION
+        is_loaded = stream_count >= _LOADED_STREAM_COUNT
+        end_utilization = _LOADED_LONG_TICK_END_UTILIZATION if is_loaded else _LONG_TICK_END_UTILIZATION
+        threshold = end_utilization if self.needs_long_tick else _LONG_TICK_START_UTILIZATION
         self.needs_long_tick = self.utilization > threshold
         is_saturated = self.utilization > _SATURATED_UTILIZATION and self._lag_seconds > _SATURATED_LAG_SECONDS
         if is_saturated or self._lag_seconds > _STARVED_LAG_SECONDS:
