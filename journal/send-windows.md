@@ -16,6 +16,7 @@ within it has the same chance of making the tick as it had before.
 | **The kernel's time of arrival,** from `recvmsg` | Chosen. It is exact if the echo is in a read's last report, and an upper bound otherwise. |
 
 The failure detector and placement use the same round trip. Its deviation now includes jitter that the tick had hidden, so a late worker gets a wider margin than before. That effect was not measured by itself.
+On a kernel without these timestamps, such as gVisor's, the round trip stays inexact and a window can be out of phase. No such kernel was tested.
 
 ## Tuning
 Half of the workers of each run ignored their windows, so both halves shared the noise of a busy machine. The cells are the added latency that the windows cost, in ms.

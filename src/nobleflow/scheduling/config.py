@@ -69,7 +69,8 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     progress_timeout_seconds: DetectionSeconds = 3.0
     """The time without progress, beyond a predicted prefill chunk, after which a job has failed."""
     max_token_hold_seconds: Annotated[float, Meta(ge=0, le=1)] = 0.1
-    """The longest time that a worker holds a token to share a frame, when the router's CPU is nearly full."""
+    """The longest hold of a token at its worker while the router's CPU is nearly full. If it is less than a tick, a
+    loaded process reads every worker in every tick, which lowers the latency and costs more CPU."""
 
     def __post_init__(self) -> None:
         names = [model.name for model in self.models]
