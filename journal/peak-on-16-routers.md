@@ -14,7 +14,7 @@ Those get eight cores too, because the [mirrored ledger](ledger-mirror.md) fell 
 **The routers' cores now carry the peak, but no run was valid, and both missed the targets for stalls, latency and rejections.** The first limits
 were the hosts, which took up to half of a machine's time away, and the packets of a machine whose router was gone.
 
-Both runs used Python 3.14 and the source of c86d4012 with the workers' send windows of c10451f2. The ledger was on tables. The machines were
+Both runs used Python 3.14 and the source of c86d4012 with an earlier form of c10451f2, the workers' send windows. The ledger was on tables. The machines were
 AMD EPYC virtual machines on shared hosts, and a loop in Python took 0.59 to 1.41 s on them. Each router had cores 0 to 3, and its clients and workers cores 4 to 7.
 
 | | Run 1: the whole workload | Run 2: until 128 s, before the kill | Target |
@@ -77,4 +77,4 @@ clients of the starved machine. Every process had links to all 60 remote ones. W
 2. Measure the stolen time under load before a run, and replace those machines first. Give the ledger's machines four cores.
 3. Send fewer packets between machines: on spare connections, and between processes that share no segment.
 4. Find out, on one machine, why a starved router with lossy workers lengthens other routers' stalls.
-5. Run 1 quarantined 2,125 workers for `no_progress`, against 45 in run 2. Its 150 hung workers or so do not explain that.
+5. Run 1 quarantined 2,125 workers for `no_progress`, against 45 in run 2. Its hung workers, about 190, do not explain that.
