@@ -7,12 +7,13 @@ See journal/callers-without-a-receipt.md.
 import asyncio
 
 from nobleflow.api.authentication import authorize_api_key, authorize_stream
+from nobleflow.api.context import ApiContext
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import ATTEMPT_HEADER, query_stream
 from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.ledger import FindIdempotencyKey, RefundUndelivered
+from nobleflow.protocol.ledger import CloseIdempotencyKey, FindIdempotencyKey, GetReceipts, RefundUndelivered
 from nobleflow.protocol.streams import CloseReport
 
 _SETTLEMENT_DELAYS_SECONDS = 0.0, 0.05, 0.2, 0.5, 1.0
@@ -25,16 +26,29 @@ async def report_close_by_receipt(request: Request) -> None:
 
 
 async def report_close_by_key(request: Request) -> None:
-    """The close of the connection cancels a request that is not yet accepted."""
     wallet_id = authorize_api_key(request).wallet_id
     if (key := get_idempotency_key(request)) is None:
         raise RequestError("invalid", "the Idempotency-Key header is required")
-    if receipt := (await call_ledger(request.context, FindIdempotencyKey(wallet_id, key, b""))).earlier_receipt:
-        report = CloseReport(ends_call=ATTEMPT_HEADER in request.head.headers, lacks_receipt=True)
+    report = CloseReport(ends_call=ATTEMPT_HEADER in request.head.headers, lacks_receipt=True)
+    if receipt := await _find_reported_stream(request.context, wallet_id, key, report):
         summary, _ = await query_stream(request, receipt, wallet_id, reports_close=report)
         # No repeat can revoke the report after END, so it counts only if none will follow.
         if summary.end and summary.token_count and report.ends_call and not summary.info.is_background:
             await _refund_ended_stream(request, RefundUndelivered(receipt, wallet_id))
+
+
+async def _find_reported_stream(context: ApiContext, wallet_id: str, key: str, report: CloseReport) -> str | None:
+    """An attempt of the call may still be on its way, so a report that rules out a repeat also closes the key."""
+    if not (report.ends_call and context.cluster_version.allows_type(CloseIdempotencyKey)):
+        return (await call_ledger(context, FindIdempotencyKey(wallet_id, key, b""))).earlier_receipt
+    result = await call_ledger(context, CloseIdempotencyKey(wallet_id, key, int(context.ledger.get_receipt_time())))
+    if result.status == "too_old":
+        raise RequestError("unavailable", "this router's date is behind the ledger's; repeat the report")
+    if result.earlier_receipt is None:
+        return None
+    # A closed key also names a reservation that was withdrawn afterwards, whose stream no router would ever find.
+    (info,) = (await call_ledger(context, GetReceipts([result.earlier_receipt]))).receipts
+    return info.receipt if info else None
 
 
 async def _refund_ended_stream(request: Request, operation: RefundUndelivered) -> None:

@@ -1,6 +1,7 @@
 """The rules, through the real client and service, on both storage adapters."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -10,6 +11,7 @@ from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     MAX_CREDITS,
     Audit,
+    CloseIdempotencyKey,
     CreateWallets,
     Deposit,
     FindDeletions,
@@ -135,6 +137,52 @@ async def test_idempotency_key_is_per_wallet_and_bound_only_by_success(ledger):
     other_request = build_reserve(idempotency_key=key, request_hash=b"other")
     assert (await ledger.execute(other_request)).status == "idempotency_conflict"
     assert (await ledger.execute(build_reserve(wallet_id="bob", idempotency_key=key))).status == "reserved"
+
+
+@pytest.mark.parametrize("is_one_batch", [False, True])
+async def test_closed_key_starts_no_stream(ledger, is_one_batch):
+    await ledger.create_wallets(["bob"], 100)
+    close = CloseIdempotencyKey("alice", "k", int(time.time()))
+    expected_statuses = [
+        (close, "unknown_key"),
+        (build_reserve(idempotency_key="k"), "idempotency_conflict"),
+        (build_reserve(idempotency_key="k", replaces_idempotency_key=True), "idempotency_conflict"),
+        (close, "unknown_key"),
+        (build_reserve(idempotency_key="k", wallet_id="bob"), "reserved"),
+        (CloseIdempotencyKey("unknown", "k", close.closed_at), "unknown_key"),
+    ]
+    operations, statuses = zip(*expected_statuses, strict=True)
+    if is_one_batch:
+        results = await asyncio.gather(*map(ledger.execute, operations))
+    else:
+        results = [await ledger.execute(operation) for operation in operations]
+
+    assert tuple(result.status for result in results) == statuses
+    assert await get_amounts(ledger) == (100, 0)
+    assert (await ledger.execute(Audit())).violations == []
+
+
+async def test_closed_key_names_its_stream_to_reports_only_and_outlasts_a_withdrawal(ledger):
+    first = build_reserve(idempotency_key="k")
+    await ledger.execute(first)
+    duplicate = ReserveResult("duplicate", 0, first.receipt)
+
+    for delay_seconds in (0, 0, 1):
+        assert await ledger.execute(CloseIdempotencyKey("alice", "k", int(time.time()) + delay_seconds)) == duplicate
+
+    await ledger.execute(WithdrawReservation(first.receipt, "alice"))
+    for operation in (build_reserve(idempotency_key="k"), FindIdempotencyKey("alice", "k", b"hash")):
+        assert (await ledger.execute(operation)).status == "idempotency_conflict"
+    assert await get_amounts(ledger) == (100, 0)
+
+
+async def test_closed_key_expires_like_any_other(ledger, database):
+    await ledger.execute(CloseIdempotencyKey("alice", "k", int(time.time())))
+    await database.advance_running_time(3600)
+    assert (await ledger.execute(build_reserve(idempotency_key="k"))).status == "idempotency_conflict"
+
+    await database.advance_running_time(3700)
+    assert (await ledger.execute(build_reserve(idempotency_key="k"))).status == "reserved"
 
 
 async def test_repeated_reservations_neither_follow_nor_undo_a_rebinding(ledger):

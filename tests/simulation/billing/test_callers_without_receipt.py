@@ -7,11 +7,14 @@ from random import Random
 
 import pytest
 
+from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
-from nobleflow.protocol.ledger import Settle
+from nobleflow.protocol.identifiers import get_segment_time, parse_receipt
+from nobleflow.protocol.ledger import CloseIdempotencyKey, Settle, WithdrawReservation
 from nobleflow.protocol.timeouts import CANCELLATION_DELAY_SECONDS
 from nobleflow.streams.records import End
 from nobleflow.streams.segments.table import Segment
+from tests.integration.ledger.support import build_reserve
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
 from tests.simulation.cluster.ledger import LedgerLink
@@ -75,6 +78,48 @@ def test_call_that_is_aborted_before_its_response_pays_nothing(api, ends_call, p
     proxy.disconnect()
 
     assert wait_for_bill(cluster, proxy.receipt)[1] == 0
+
+
+@pytest.mark.parametrize("api", ["native", "chat", "responses"])
+@pytest.mark.parametrize("request_delay_seconds", [-0.004, -0.002, -0.001, 0, 0.001, 0.002, 0.5])
+def test_request_that_races_its_final_report_pays_nothing(api, request_delay_seconds):
+    """The proxy forwards the request late, and reads the whole answer."""
+    cluster = create_cluster()
+    proxy = Client(cluster, cluster.build_request(api=api, answer_length=5, **TRANSPORT_FIELDS))
+    cluster.events.schedule(0.01 + request_delay_seconds, proxy.connect, cluster.routers[0])
+    cluster.advance_time(0.01)
+
+    report_close(cluster, proxy)
+
+    cluster.advance_time(CANCELLATION_DELAY_SECONDS + 3)
+    wallet = cluster.ledger.state.wallets[WALLET_ID]
+    assert (wallet.balance, wallet.reserved) == (WALLET_BALANCE, 0)
+    assert request_delay_seconds < 0.5 or proxy.error.code == "idempotency_conflict"
+
+
+def test_final_report_is_confirmed_after_the_withdrawal_of_its_reservation():
+    cluster = create_cluster()
+    proxy = Client(cluster, cluster.build_request(answer_length=5, **TRANSPORT_FIELDS))
+    reserve = build_reserve(wallet_id=WALLET_ID, idempotency_key="key")
+    close = CloseIdempotencyKey(WALLET_ID, "key", get_segment_time(parse_receipt(reserve.receipt)[0]))
+    operations = reserve, close, WithdrawReservation(reserve.receipt, WALLET_ID)
+    statuses = [apply_operation(cluster.ledger.state, operation).status for operation in operations]
+    assert statuses == ["reserved", "duplicate", "withdrawn"]
+
+    report_close(cluster, proxy)
+
+
+@pytest.mark.parametrize(("ends_call", "cluster_version"), [(False, 2), (True, 1)])
+def test_other_report_leaves_the_key_open(ends_call, cluster_version):
+    cluster = create_cluster()
+    cluster.cluster_version.value = cluster_version
+    proxy = Client(cluster, cluster.build_request(answer_length=5, **TRANSPORT_FIELDS))
+
+    report_close(cluster, proxy, ends_call=ends_call)
+    proxy.connect()
+
+    cluster.run_until(lambda: proxy.is_finished)
+    assert wait_for_bill(cluster, proxy.receipt) == (5, 5)
 
 
 def test_close_that_is_reported_with_the_receipt_pays_the_journaled_count():

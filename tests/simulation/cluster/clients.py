@@ -23,7 +23,7 @@ class Client:
         self.texts = []
         self.token_times = []
         self.end = self.error = self.accepted_at = self.ended_at = None
-        self.is_connected = self.has_cancelled = self.has_reported_close = False
+        self.is_connected = self.has_cancelled = self.has_reported_close = self.has_ended_call = False
         self._cursor = -1
 
     @property
@@ -75,6 +75,7 @@ class Client:
     def report_close(self, *, ends_call, router=None):
         """Claim that no receipt has arrived, whether or not that is true. Return the report's response."""
         self.has_reported_close = True
+        self.has_ended_call |= ends_call
         headers = {"Idempotency-Key": self.request.idempotency_key} | ({"Nobleflow-Attempt": 0} if ends_call else {})
         data = self.request.encode_http("POST", "/v1/streams/close", headers)
         return NativeResponse(self._select_process(router), data, handle_update=lambda _: None)

@@ -19,7 +19,9 @@ from nobleflow.ledger.storage.sqlite import DATABASE_FILE_NAME
 from nobleflow.localcluster import LocalCluster
 from nobleflow.localcluster.node import LedgerNode
 from nobleflow.localcluster.system import run_program
+from nobleflow.protocol.identifiers import get_segment_time
 from nobleflow.protocol.ledger import (
+    CloseIdempotencyKey,
     CreateWallets,
     Deposit,
     FindIdempotencyKey,
@@ -79,6 +81,7 @@ def generate_operations(random, operation_count, revoked_worker_ids=("x", "y")):
             (90, Settle(receipt, random.randint(0, 12), random.choice(worker_ids), random.randint(0, 3))),
             (30, random.choice(operations)),
             (10, FindIdempotencyKey(wallet_id, "k1", b"1")),
+            (1, CloseIdempotencyKey(wallet_id, "k2", get_segment_time(random.choice(segment_ids)))),
             (5, Deposit(wallet_id, f"payment-{random.randrange(30)}", random.randint(60, 61))),
             (2, Refund(wallet_id, f"refund-{random.randrange(30)}", random.choice([20, 21, 900]))),
             (5, RefundReceipt(earlier.wallet_id, earlier.receipt)),

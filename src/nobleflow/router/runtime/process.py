@@ -182,6 +182,7 @@ class RouterProcess:
             membership=self._driver.membership,
             process=self._info,
             ledger=self._ledger,
+            cluster_version=self._cluster_version,
             secrets=security.secrets,
             models=config.models,
             cors_origins=config.cors_origins,
