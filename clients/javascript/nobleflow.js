@@ -295,7 +295,7 @@ async function handleFailure(failover, error) {
   failover.signal?.throwIfAborted();
   const isOverloaded = error.code === "overloaded";
   if (error instanceof NobleflowError && !(error.status >= 500 || isOverloaded)) throw error;
-  if (await failover.selectNextRouter(error.routerUrls, error.status)) return;
+  if (await failover.selectNextRouter(error.routerUrls, error.status, error.retryAfterMs)) return;
   if (isOverloaded) throw error;
   const message = `no router served the request within retryTimeoutMs=${failover.pool.retryTimeoutMs}`;
   throw new ClusterUnreachableError(`${message}; ${failover.routerUrl} failed with: ${error.message}`, { cause: error });
@@ -389,7 +389,7 @@ export class Failover {
   }
 
   /** Records a failure, with its HTTP `status` if any, and backs off. Returns false once the retry timeout has passed. */
-  async selectNextRouter(suggestedUrls, status = 0) {
+  async selectNextRouter(suggestedUrls, status = 0, retryAfterMs = 0) {
     const { urls, retryTimeoutMs } = this.pool;
     this.#lastFailureTime = performance.now();
     // The silence before the failure counts, but a suspension of this machine must not use up the timeout.
@@ -413,7 +413,9 @@ export class Failover {
     // Adjacent routers may share a fault.
     this.routerUrl = otherUrls[isBackingOff ? Math.floor(Math.random() * otherUrls.length) : 0] ?? this.routerUrl;
     if (isBackingOff) {
-      await sleep(Math.min(this.#refusalBackoffMs * (1 + Math.random()), remainingMs), this.signal);
+      // A 503 is about one router, and the next attempt goes to another.
+      const requestedMs = status === 429 ? retryAfterMs * (1 + Math.random() / 4) : 0;
+      await sleep(Math.min(Math.max(this.#refusalBackoffMs * (1 + Math.random()), requestedMs), remainingMs), this.signal);
     } else if (isRoundComplete) {
       await sleep(Math.min(INITIAL_BACKOFF_MS * this.#roundCount, MAX_BACKOFF_MS) * (0.5 + Math.random() / 2), this.signal);
     }
@@ -649,7 +651,8 @@ class Attempt {
     if (response.status === 200 || response.status === 204) return response;
     const document = await this.waitFor(response.json(), this.#responseTimeoutMs).catch(() => null);
     const fallback = { code: "http_error", message: `status=${response.status}, probably from a proxy` };
-    throw new ApiError(response.status, document?.error?.code ? document.error : fallback);
+    const error = new ApiError(response.status, document?.error?.code ? document.error : fallback);
+    throw Object.assign(error, { retryAfterMs: 1000 * Number(response.headers.get("Retry-After")) || 0 });
   }
 
   async waitFor(promise, timeoutMs) {

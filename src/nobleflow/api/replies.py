@@ -31,7 +31,10 @@ def convert_exception(path: str, error: Exception) -> Response:
     if isinstance(error, RequestError):
         if path.startswith(OPENAI_PATH_PREFIXES):
             return convert_refusal(error).build_response()
-        return build_json_response(describe_refusal(error), ERROR_STATUSES[error.code])
+        response = build_json_response(describe_refusal(error), ERROR_STATUSES[error.code])
+        if error.retry_after_seconds is not None:
+            response.headers["Retry-After"] = str(error.retry_after_seconds)
+        return response
     if isinstance(error, HttpError):
         response = build_path_error(path, error.status, error.message)
     else:

@@ -49,6 +49,8 @@ class _NativeAttempt(ABC, Generic[ValueT]):
         async with asyncio.timeout(self._request.read_timeout_seconds):
             if response.status not in self._SUCCESS_STATUSES:
                 error = _parse_error(response.status, await response.read())
+                retry_after = response.headers.get("Retry-After", "")
+                error.retry_after_seconds = int(retry_after[:9]) if retry_after.isdecimal() else 0
                 is_shed = error.code == REDIRECT_CODE or error.message == LEDGER_OVERLOAD_MESSAGE
                 self.is_rejected = error.status == 429 or is_shed
                 raise error
@@ -109,13 +111,13 @@ async def fetch_document(
 
 async def handle_failure(failover: Failover, error: Exception) -> None:
     """Move to the next router, after any backoff. Raise if `error` is final or the time is up."""
-    status = 0
+    status = retry_after_seconds = 0
     if isinstance(error, ApiError):
-        status = error.status
+        status, retry_after_seconds = error.status, error.retry_after_seconds
         if status < 500 and error.code != "overloaded":
             raise error
         failover.suggested_urls = error.router_urls or failover.suggested_urls
-    if (delay_seconds := failover.select_next_router(status)) is not None:
+    if (delay_seconds := failover.select_next_router(status, retry_after_seconds)) is not None:
         await asyncio.sleep(delay_seconds)
     elif status == 429:
         raise error

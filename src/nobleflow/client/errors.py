@@ -12,6 +12,9 @@ class NobleflowError(Exception):
 class ApiError(NobleflowError):
     """A router refused the request."""
 
+    retry_after_seconds = 0
+    """From the `Retry-After` header, if it has a number."""
+
     def __init__(self, status: int, code: str, message: str, router_urls: Sequence[str] = ()) -> None:
         super().__init__(f"{code}: {message}")
         self.router_urls = router_urls

@@ -28,6 +28,7 @@ _IMMEDIATE_RETRY_COUNT = 2
 _MIN_UNAVAILABLE_BACKOFF_SECONDS = 0.2
 _MIN_OVERLOAD_BACKOFF_SECONDS = 1.0
 _MAX_REFUSAL_BACKOFF_SECONDS = 4.0
+_RETRY_AFTER_SPREAD = 1.25
 
 
 class RouterPool:
@@ -112,7 +113,7 @@ class Failover:
         self._failed_urls.clear()
         self._round_count, self._first_failure_time = 0, None
 
-    def select_next_router(self, status: int = 0) -> float | None:
+    def select_next_router(self, status: int = 0, retry_after_seconds: int = 0) -> float | None:
         """Return the delay before the next attempt, or None after the retry timeout. `status` is the failed one's."""
         now = self._last_failure_time = time.monotonic()
         if self._first_failure_time is None:
@@ -134,7 +135,10 @@ class Failover:
         urls = self._list_other_urls() or [self.router_url]
         if is_backing_off:
             self.router_url = random.choice(urls)  # Adjacent routers may share a fault.
-            return min(self._refusal_backoff_seconds * random.uniform(1, 2), remaining_seconds)
+            backoff_seconds = self._refusal_backoff_seconds * random.uniform(1, 2)
+            if status == 429:  # A 503 is about one router, and the next attempt goes to another.
+                backoff_seconds = max(backoff_seconds, retry_after_seconds * random.uniform(1, _RETRY_AFTER_SPREAD))
+            return min(backoff_seconds, remaining_seconds)
         self.router_url = urls[0]
         backoff_seconds = min(_INITIAL_BACKOFF_SECONDS * self._round_count, _MAX_BACKOFF_SECONDS)
         return backoff_seconds * random.uniform(0.5, 1) if is_round_complete else 0.0

@@ -37,7 +37,7 @@ class RequestError(Exception):
     ) -> None:
         """`router_urls` are those of other routers that can serve the stream.
 
-        `retry_after_seconds` replaces the status's usual `Retry-After` on the OpenAI routes.
+        `retry_after_seconds` replaces the status's usual `Retry-After`.
         """
         super().__init__(message)
         self.code: ErrorCode = code

@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.protocol.worker import Accepted
 from nobleflow.router.core.config import CoreConfig
+from nobleflow.streams.admission.slot_queue import MAX_WAIT_SECONDS
 from nobleflow.worker.simulated import SimulatedGenerator, SimulatedJob
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -155,7 +156,9 @@ def test_handoff_gets_the_next_free_slot_before_new_requests():
         new_clients.append(cluster.open_stream(router=cluster.routers[1], answer_length=200))
         cluster.advance_time(0.02)
 
-    assert {new_client.error.code for new_client in new_clients} == {"overloaded"}
+    assert not any(new_client.receipt for new_client in new_clients)
+    still_waiting_count = round(MAX_WAIT_SECONDS / 0.02) + 5
+    assert {new_client.error.code for new_client in new_clients[:-still_waiting_count]} == {"overloaded"}
 
 
 def test_measured_prefill_speed_replaces_the_declared_one():

@@ -15,7 +15,8 @@ def test_declared_slots_and_speed_win_no_more_answers_than_others_get():
     assert count_prompts(cluster, 300, 0.05, answer_length=20)[cluster.workers[0]] <= 1.5 * 300 / 30
 
 
-def test_slots_start_at_half_of_the_enrolment_and_grow_with_completed_answers():
+def test_slots_start_at_half_of_the_enrolment_and_grow_with_completed_answers(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.admission.controller.MAX_WAIT_SECONDS", 0)  # No slot is used twice.
     cluster = create_cluster(1, slot_count=MAX_SLOTS)
     accepted_counts = []
     for _ in range(3):

@@ -1,6 +1,7 @@
 """A refusal that every router would give must not be taken to every router."""
 
 import contextlib
+import time
 
 import openai
 import pytest
@@ -66,6 +67,32 @@ def test_backoff_doubles_with_each_refusal_but_not_with_a_failed_connection(stat
     failover = build_failover()
     for min_delay in min_delays:
         assert min_delay <= failover.select_next_router(status) <= 2 * min_delay
+
+
+async def read_in_python(url):
+    async with AsyncClient(url, API_KEY) as client:
+        await client.create_stream(**REQUEST).read_text()
+
+
+async def read_in_node(url):
+    await run_script("read_answer.js", reader="native", urls=[url], api_key=API_KEY, model=MODEL.name)
+
+
+@pytest.mark.parametrize("read_answer", [read_in_python, read_in_node])
+async def test_overloaded_request_returns_only_after_retry_after(stream_service, read_answer):
+    attempt_times, create_stream = [], stream_service.create_stream
+
+    def refuse_first_request(request, sink):
+        attempt_times.append(time.monotonic())
+        stream_service.refusal = None if attempt_times[1:] else RequestError("overloaded", "", retry_after_seconds=3)
+        return create_stream(request, sink)
+
+    stream_service.create_stream = refuse_first_request
+    stream_service.set_answer("Hello")
+    async with serve_api(stream_service) as router:
+        await read_answer(router.url)
+
+    assert attempt_times[-1] - attempt_times[0] > 2.9
 
 
 def test_accepted_stream_resumes_on_every_router_without_a_delay():

@@ -17,6 +17,7 @@ from nobleflow.dataplane.tables import INDEX_MASK, Table
 from nobleflow.protocol.generation import CAPABILITIES, ModelConfig, compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Denial, Priority, RequestSlot
 from nobleflow.scheduling.policy.gaps import compute_rate_per_gap
 from nobleflow.scheduling.policy.load_sharing import compute_exported_shares
@@ -79,6 +80,7 @@ class WorkerPool:
         """By receipt, since when a stream of this process has needed a slot that it has not found."""
         self._unsuitable_requests: dict[str, tuple[tuple[str, ...], float]] = {}
         """By receipt, the excluded workers of a handoff that can use none of the free slots, and when to forget it."""
+        self._lost_holds: ExpiringSet[str] = ExpiringSet(3 * EXHAUSTION_SECONDS)
         self._headroom_remainder = 0.0
         """The fraction of a slot that the pools with lower process ids leave of their headroom."""
         self.shares = WalletShares(config.max_first_token_seconds)
@@ -179,6 +181,7 @@ class WorkerPool:
 
     def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
         self._unsuitable_requests.pop(request.receipt, None)
+        self._lost_holds.discard(request.receipt)
         worker.record_job(is_standby=request.priority is Priority.STANDBY)
         if request.priority is Priority.STANDBY:
             self._delay_budget -= worker.stream_count
@@ -202,6 +205,10 @@ class WorkerPool:
     def remove_demand(self, receipt: str) -> None:
         self.demand.pop(receipt, None)
 
+    def record_lost_hold(self, receipt: str, now: float) -> None:
+        """Its stream may be accepted and seek another slot. One is kept for it until gossip can carry that demand."""
+        self._lost_holds.add(receipt, now)
+
     def record_unsuitable_slots(self, request: RequestSlot, now: float) -> None:
         self._unsuitable_requests[request.receipt] = request.excluded_worker_ids, now + EXHAUSTION_SECONDS
 
@@ -221,7 +228,7 @@ class WorkerPool:
         """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
         policy, available_count = (
             POLICIES[priority],
-            self.free_slot_count - len(self.demand) - self._remote_demand_count,
+            self.free_slot_count - len(self.demand) - self._remote_demand_count - len(self._lost_holds),
         )
         for preempted in policy.preempts:
             available_count += len(self.preemptible_jobs[preempted])
@@ -323,6 +330,7 @@ class WorkerPool:
         load, mode = self.get_load(now), self._config.warm_standbys
         fleet_slot_count = max(1, load.slot_count + others.slot_count)
         self._remote_demand_count = ceil(others.demand_count * load.slot_count / fleet_slot_count)
+        self._lost_holds.remove_expired(now)
         self.shares.refresh_heaviest_wallet()
         self.list_reserved_worker_ids(now)
 

@@ -33,6 +33,7 @@ from nobleflow.scheduling.messages import (
     ExtendJob,
     JobMessage,
     PrepareJob,
+    Priority,
     QuarantineWorker,
     RegistryMessage,
     RelayRuns,
@@ -246,6 +247,8 @@ class WorkerRegistry:
             if job.epoch <= message.max_epoch:
                 if job.lease.source_id not in (sender_id, None):
                     session.jobs.send_report(job, now, "lost")
+                elif job.lease.source_id is None and job.priority is Priority.ADMISSION:
+                    session.pool.record_lost_hold(job.lease.receipt, now)
                 session.stop_job(job, now, is_completed=message.is_completed)
         elif type(message) is ReleaseJob:
             if job.lease.source_id == sender_id:

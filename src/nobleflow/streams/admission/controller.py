@@ -1,7 +1,7 @@
 """Carries each request for a new stream to its acceptance or refusal. See journal/admission.md.
 
-    refuse from memory -> wait for the ledger's window -> read a doubtful wallet -> hold a slot -> commit INTENT
-    -> reserve -> propose OPEN and ACCEPT
+    refuse from memory -> wait for the ledger's window -> read a doubtful wallet -> hold a slot, or wait for one
+    -> commit INTENT -> reserve -> propose OPEN and ACCEPT
 
 Each step costs more than the one before, and only the last stores the prompt. A request that fails at any step, or
 whose client leaves, keeps nothing: no slot, no credits and no idempotency key.
@@ -17,9 +17,12 @@ from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, Reques
 from nobleflow.protocol.generation import CAPABILITIES_CLUSTER_VERSION
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.streams import KeyPolicy, NewStream
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.admission.request_queue import RequestQueue
+from nobleflow.streams.admission.slot_queue import MAX_WAIT_SECONDS, WaitingRequest
+from nobleflow.streams.admission.slot_waitlist import SlotWaitlist
 from nobleflow.streams.admission.wallet_precheck import WalletPrecheck
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.metrics import increment_count
@@ -69,6 +72,7 @@ class _PendingRequest:
     """For the credits of a closed request."""
     step: _Step = _Step.HOLDING
     reserved_credits: int = 0
+    is_from_queue: bool = False
 
 
 class Admission:
@@ -91,6 +95,9 @@ class Admission:
         self._lookup_count = 0
         self._precheck = WalletPrecheck(context.ledger, context.clock)
         self._queue = RequestQueue()
+        self._waitlist = SlotWaitlist(
+            context.handoffs.directory, self._has_free_window, self._start_waiting_request, self._refuse_waiting_request
+        )
         self._window_claims: ExpiringSet[str] = ExpiringSet(_WINDOW_CLAIM_SECONDS)
         """The receipts whose reservation is about to be sent."""
         self._delayed_repeats: deque[tuple[float, NewStream, Reader]] = deque()
@@ -107,8 +114,9 @@ class Admission:
             self._queue_request(request, reader)
 
     def count_requests_in_precheck(self) -> int:
-        """Count those that wait for a read of their wallet or of their key, or for room in the ledger's window."""
-        return self._precheck.request_count + self._lookup_count + len(self._queue)
+        """Count those that wait for a read of their wallet or key, for room in the ledger's window, or for a slot."""
+        waiting_count = self._waitlist.count_requests() if self._waitlist.queues else 0
+        return self._precheck.request_count + self._lookup_count + len(self._queue) + waiting_count
 
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
@@ -118,7 +126,7 @@ class Admission:
             if pending.reader.is_closed:
                 self._abort_request(pending)
             elif (
-                pending.has_waited
+                (pending.has_waited or pending.is_from_queue)
                 and pending.step is _Step.HOLDING
                 and now > pending.reader.get_start_deadline() - _REFUSAL_SECONDS
             ):
@@ -138,6 +146,7 @@ class Admission:
         for request, reader, _ in self._queue.take_excess_requests(self._context.ledger.get_outage_seconds(), now):
             if not reader.is_closed:
                 self._shed_request(request, reader)
+        self._waitlist.check_timeouts(now)
 
     def handle_lost_segment(self, segment: Segment) -> None:
         """The segment's next leader withdraws the reservations."""
@@ -189,19 +198,23 @@ class Admission:
         elif not reader.is_closed:
             self._hold_slot(request, reader, has_waited=has_waited)
 
-    def _hold_slot(self, request: NewStream, reader: Reader, *, has_waited: bool) -> None:
+    def _hold_slot(self, request: NewStream, reader: Reader, *, has_waited: bool, is_from_queue: bool = False) -> None:
         now = self._context.clock.monotonic()
+        if self._waitlist.queues and not is_from_queue:
+            self._waitlist.grant_slots_before(request, now)
         quota, unpaid_work = self._context.prompt_quota, self._context.unpaid_work
         error = self._check_process() or quota.check_request(request) or unpaid_work.check_request(request)
         if (error := error or self._context.handoffs.penalties.crash_limiter.check_request(request, now)) or (
             request.required_capability and (error := self._check_capability(request))
         ):
             self._refuse_new_request(request, reader, error)
-        elif self._holds.is_denial_certain(request, now):
-            self._refuse_new_request(request, reader, _describe_denial(request.model))
+        elif not is_from_queue and self._holds.is_denial_certain(request, now):
+            self._wait_for_slot(request, reader, has_waited=has_waited, is_from_queue=False)
         else:
             segment, intent = self._allocator.allocate_receipt(request.wallet_id, now)
-            self.pending_requests[intent.receipt] = _PendingRequest(request, reader, segment, intent, has_waited)
+            self.pending_requests[intent.receipt] = _PendingRequest(
+                request, reader, segment, intent, has_waited, is_from_queue=is_from_queue
+            )
             self._window_claims.add(intent.receipt, now)
             self._holds.start_hold(intent.receipt, request, now)
 
@@ -217,17 +230,22 @@ class Admission:
     def handle_denial(self, receipt: str) -> None:
         pending = self.pending_requests[receipt]
         self._abort_request(pending)
-        error = _describe_denial(pending.request.model)
-        if pending.step is _Step.RESERVED:
-            self._fail_request(pending.reader, error)
+        if pending.step is _Step.HOLDING:
+            self._wait_for_slot(
+                pending.request, pending.reader, has_waited=pending.has_waited, is_from_queue=pending.is_from_queue
+            )
+        elif pending.step is _Step.RESERVED:
+            self._fail_request(pending.reader, _describe_denial(pending.request.model))
         else:
-            self._refuse_new_request(pending.request, pending.reader, error)
+            self._refuse_new_request(pending.request, pending.reader, _describe_denial(pending.request.model))
 
     def handle_hold(self, receipt: str, now: float) -> None:
         pending = self.pending_requests[receipt]
         if pending.step is _Step.HOLDING:
             pending.step = _Step.JOURNALING
             pending.segment.append_record(pending.intent)
+            if self._waitlist.queues:
+                self._waitlist.record_slot(pending.request, now)
         elif pending.step is _Step.RESERVED:
             self._accept_request(pending, now)
 
@@ -296,6 +314,29 @@ class Admission:
             leader = pending.segment.accept_stream(opening, pending.reserved_credits)
             leader.propose_acceptance(*slot, pending.reader.bind_stream(receipt, context.outbox.local_id, now), now)
 
+    # The wait for a slot.
+
+    def _wait_for_slot(self, request: NewStream, reader: Reader, *, has_waited: bool, is_from_queue: bool) -> None:
+        """A repeat needs no slot, so it waits only with an unknown key."""
+        if reader.is_closed:
+            return
+        clock, deadline = self._context.clock, reader.get_start_deadline() - START_TIMEOUT_SECONDS + MAX_WAIT_SECONDS
+        waiting = WaitingRequest(request, reader, has_waited, deadline)
+        # While requests wait for the ledger, one that returned from here would take the turn of another wallet.
+        if self._queue or not self._waitlist.can_free_slot(request):
+            self._refuse_new_request(request, reader, _describe_denial(request.model))
+        elif request.may_be_repeat and not is_from_queue and clock.monotonic() < deadline:
+            self._find_key(request, reader, lambda: self._waitlist.add_request(waiting, clock.monotonic()))
+        else:
+            self._waitlist.add_request(waiting, clock.monotonic())
+
+    def _start_waiting_request(self, waiting: WaitingRequest) -> None:
+        self._hold_slot(waiting.request, waiting.reader, has_waited=waiting.has_waited_for_credits, is_from_queue=True)
+
+    def _refuse_waiting_request(self, waiting: WaitingRequest, retry_after_seconds: int) -> None:
+        error = _describe_denial(waiting.request.model, retry_after_seconds)
+        self._refuse_new_request(waiting.request, waiting.reader, error)
+
     # Refusals.
 
     def _abort_request(self, pending: _PendingRequest) -> None:
@@ -360,5 +401,6 @@ def _describe_wallet_refusal(request: NewStream, refusal: ReserveStatus) -> Requ
     return RequestError(*_LEDGER_REFUSALS[refusal])
 
 
-def _describe_denial(model: str) -> RequestError:
-    return RequestError("overloaded", f"no worker of {model=} has a free slot within the wallet's share")
+def _describe_denial(model: str, retry_after_seconds: int | None = None) -> RequestError:
+    message = f"no worker of {model=} has a free slot within the wallet's share"
+    return RequestError("overloaded", message, retry_after_seconds=retry_after_seconds)
