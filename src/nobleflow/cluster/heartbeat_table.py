@@ -15,7 +15,7 @@ from nobleflow.protocol.identifiers import ProcessId
 _INTEGER, _FLOAT = np.dtype("<i8"), np.dtype("<f4")
 _PROCESS_KEY = ""
 _IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT, _IS_DRAINING = range(5)
-_BUSY_RATIO, _MEAN_SHED_SHARE, _MEAN_READER_COUNT = range(5, _PROCESS_COLUMN_COUNT := 8)
+_BUSY_RATIO, _MEAN_SHED_SHARE, _MEAN_READER_COUNT, _HAS_SLOW_DISK = range(5, _PROCESS_COLUMN_COUNT := 9)
 _POOL_FIELDS = fields(PoolLoad)
 """They follow a first column that is 1 if the process has the pool, even an empty one."""
 _SLOT_COLUMNS = [1 + PoolLoad.__struct_fields__.index(name) for name in ("free_slot_count", "preemptible_slot_count")]
@@ -82,7 +82,7 @@ class HeartbeatTable:
         values = {model: (True, *astuple(pool)) for model, pool in load.pools.items()}
         values[_PROCESS_KEY] = (
             *(False, load.is_serving, load.accepts_segments, load.stream_count, load.is_draining),
-            *(load.busy_ratio, load.mean_shed_share, load.mean_reader_count),
+            *(load.busy_ratio, load.mean_shed_share, load.mean_reader_count, load.has_slow_disk),
         )
         self._add_models(values)
         for key, matrix in self._loads.items():
@@ -173,6 +173,7 @@ class HeartbeatTable:
             process[_BUSY_RATIO],
             process[_MEAN_SHED_SHARE],
             process[_MEAN_READER_COUNT],
+            bool(process[_HAS_SLOW_DISK]),
         )
 
     def sum_pool_loads(self, model: str) -> PoolLoad:

@@ -30,6 +30,8 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     mean_shed_share: float = 0.0
     """The share of its new clients that it has lately sent to other processes."""
     mean_reader_count: float = 0.0
+    has_slow_disk: bool = False
+    """It may still have `accepts_segments`, if most disks are slow."""
 
 
 class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):

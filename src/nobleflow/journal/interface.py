@@ -161,7 +161,7 @@ class JournalPort(Protocol):
         """Return whether that process recently failed to acknowledge entries in time, or its link was reset."""
 
     def is_storage_healthy(self) -> bool:
-        """Return False while the local disk is slow, nearly full or failing."""
+        """Return False while the local disk is nearly full or failing, or is slow and the cluster has quick ones."""
 
     def is_recovered(self) -> bool:
         """Return whether this process has recovered in every open segment and has verified its archives.

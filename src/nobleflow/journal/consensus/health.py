@@ -42,6 +42,8 @@ class MonitoredStorage:
         self.read_file = storage.read_file
         self.error_count = 0
         self.corruption_count = 0
+        self.tolerates_slowness = False
+        """The cluster has too few quick disks, so this one counts as healthy unless it hangs."""
         self._storage = storage
         self._config = config
         self._clock = clock
@@ -54,7 +56,10 @@ class MonitoredStorage:
         self.check_health()
 
     def is_healthy(self) -> bool:
-        return self._has_free_space and not self._retry_times and not self.is_slow()
+        return self._has_free_space and not self._retry_times and not self._is_too_slow()
+
+    def _is_too_slow(self) -> bool:
+        return self.is_slow() and not (self.tolerates_slowness and self.can_write_log())
 
     def get_unhealthy_seconds(self) -> float:
         return 0.0 if self.is_healthy() else self._clock.now - self._last_healthy_time

@@ -204,6 +204,7 @@ METRIC_DEFINITIONS = (
     Definition(
         "journal_archive_bytes", "Size of the archives of ended streams.", lambda status: status.journal.archive_bytes
     ),
+    Definition("journal_disk_slow", "1 while log writes are slow.", lambda status: int(status.load.has_slow_disk)),
     Definition(
         "journal_storage_errors_total", "Failed disk operations.", lambda status: status.journal.storage_error_count
     ),

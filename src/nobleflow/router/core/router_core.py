@@ -13,6 +13,7 @@ from nobleflow.cluster.lease import Takeover
 from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Probe, Reachability
+from nobleflow.cluster.slow_disks import needs_slow_disks
 from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
@@ -437,6 +438,7 @@ class RouterCore:
             stream_count=len(self._streams) - self.metrics.pending_settlement_count,
             pools={} if is_draining else self._registry.directory.get_local_loads(now),
             is_draining=is_draining,
+            has_slow_disk=self.journal.is_storage_slow(),
         )
 
     def _can_advance_streams(self) -> bool:
@@ -567,6 +569,9 @@ class RouterCore:
                 rebalance_workers(self._registry, self._info, self._membership, self._random, now)
 
     def _publish_load(self) -> None:
+        self.journal.set_slowness_tolerated(
+            self.journal.is_storage_slow() and needs_slow_disks(self._info, self._membership.list_peers())
+        )
         load = self._build_load()
         self._registry.accepts_workers = load.is_serving
         self._registry.refresh_router_urls()
