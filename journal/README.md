@@ -31,6 +31,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
 | [Load balancing](load-balancing.md) | Shifting clients and workers from busy routers and processes |
+| [Waiting for a slot](slot-queue.md) | A short queue in a full fleet, and a `Retry-After` that follows the backlog |
+| [Slow disks](slow-disks.md) | Taking streams while most disks are slow |
 | [A slow ledger](ledger-overload.md) | A collapse at the peak, a window for ledger calls, and backoff in the clients |
 | [Configuration reload](config-reload.md) | Changing models without a restart, half-written files, and routers that differ |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |

@@ -73,5 +73,5 @@ had an interruption. Each cell is without; with.
 † The host withheld 78 and 149 CPU seconds, so every router was about 0.9 busy and none had headroom. Three of these four runs had one or two violations, two of them
 without balancing. Their rules were not recorded.
 
-With balancing, no stream of the other three runs was relayed between routers. The routers at full speed logged a shed share in at most two samples of a run, of at most 6%.
+With balancing, under 0.05% of the other three runs' streams were relayed between routers.
 A router at half speed stays above the threshold even at the largest share, because it is still the follower of its neighbors. Choosing followers by headroom was not tried.

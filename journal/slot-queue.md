@@ -1,0 +1,38 @@
+# Waiting for a slot
+
+## Problem
+A full fleet answered 429 at once, with `Retry-After: 1`. A request that arrived a moment before a slot became free was refused, and a backlog of
+retries returned far faster than slots did. Who was served was a matter of chance.
+
+## The queue
+A request that finds no slot waits in its process, by model and wallet. It has no receipt, hold or reservation meanwhile, so closing it needs no cleanup.
+An ordinary request costs two tests of an empty dictionary.
+
+| Choice | Reason |
+|---|---|
+| It waits 1 s | Clients hedge after 1.2 s, and each hedge would be another handshake and another entry. No wait helps a lasting overload. |
+| 64 requests, and the longest wallet's newest gives way | A full process frees about as many slots in that second. |
+| Local slots go out in each tick; other pools are asked for one request every 0.1 s | That is the rate at which refused requests already asked them. |
+| A repeat looks up its key first | It may need no slot, and its stream is cancelled if it returns late. |
+| Accept the request, and send keepalives | Not built. Acceptance promises capacity, and reserves credits. |
+
+**The first version was unfair between routers.** It gave every free local slot to the queue at once, and put a wallet's new requests behind its waiting ones.
+A pool leaves only one slot for a lighter wallet, so the local wallet took all others when several streams ended together. In
+`test_wallets_that_flood_different_routers_at_different_rates_get_similar_shares`, over six seeds:
+
+| | Ratio of the two wallets' streams after 12 s | After 24 s | Open streams of a light wallet beside a flood, of 10 |
+|---|---|---|---|
+| No wait | 0.80 to 1.22 | 0.89 to 1.12 | 8.47 |
+| First version | 1.03 to 1.76 | 0.92 to 1.57 | 8.31 |
+| New requests do not queue behind their wallet's | 1.08 to 1.53 | 0.96 to 1.33 | 8.29 |
+| **Also, the queue takes no slot while a lighter wallet asks** | 0.86 to 1.31 | 0.83 to 1.21 | 8.50 |
+
+So the order within one wallet is not strict, and the shares of two floods vary a little more than before.
+
+**The queue exposed an older race.** After a link's stall, a leader stops its stream's held job and seeks another slot. The pool learned of that demand only by gossip,
+0.2 s after the slot was free, and any request in between took it. A waiting request always did. A pool now keeps a slot for 1.5 s after such a stop.
+
+## Retry-After
+Each refusal counts as part of a backlog until its `Retry-After` has passed. The next one gets the backlog ahead of it, times the measured time between two slots,
+halved so that no slot stays idle. With wallets taking turns, a wallet's request is behind at most as many of each other wallet as of its own. The limit is 15 s.
+Our clients wait at least that long, and the OpenAI SDKs already did.
