@@ -32,6 +32,9 @@ So the order within one wallet is not strict, and the shares of two floods vary 
 **The queue exposed an older race.** After a link's stall, a leader stops its stream's held job and seeks another slot. The pool learned of that demand only by gossip,
 0.2 s after the slot was free, and any request in between took it. A waiting request always did. A pool now keeps a slot for 1.5 s after such a stop.
 
+**No request waits while the ledger is overloaded.** A flood's requests otherwise passed the ledger's window into this queue, and their refusals' lookups came later and outside it.
+Other wallets then had 68 to 93% of their requests accepted over four seeds, against 86 to 100% without the queue and 89 to 100% with this rule.
+
 ## Retry-After
 Each refusal counts as part of a backlog until its `Retry-After` has passed. The next one gets the backlog ahead of it, times the measured time between two slots,
 halved so that no slot stays idle. With wallets taking turns, a wallet's request is behind at most as many of each other wallet as of its own. The limit is 15 s.

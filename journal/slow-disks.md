@@ -15,4 +15,7 @@ or fewer than two (`cluster/slow_disks.py`). A disk that is full, fails, or need
 | Let slow routers only accept streams | The journal moves leadership away from an unhealthy disk, which fails the pending requests. |
 | **One flag in the disk's health** | Admission, the choice of followers, leadership, member replacement and `/readyz` all follow it. |
 
+On real processes with the same fault for 35 s, 368 calls got their first token while 426 arrived, and all 697 of the run completed. The first token took 3.3 to 3.5 s
+at the median instead of 0.17 s, and the longest stall was 1.9 s. That is close to the 4 s in which a request must be accepted, so much slower disks will still start few streams.
+
 The price is that `/readyz` and `nobleflow status` no longer show those disks. The metric `journal_disk_slow` does.

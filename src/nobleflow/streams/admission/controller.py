@@ -322,8 +322,9 @@ class Admission:
             return
         clock, deadline = self._context.clock, reader.get_start_deadline() - START_TIMEOUT_SECONDS + MAX_WAIT_SECONDS
         waiting = WaitingRequest(request, reader, has_waited, deadline)
-        # While requests wait for the ledger, one that returned from here would take the turn of another wallet.
-        if self._queue or not self._waitlist.can_free_slot(request):
+        # An overloaded ledger's window must limit the lookups of refusals, and give each wallet its turn.
+        is_ledger_busy = self._queue or self._context.ledger.get_latency_seconds() > _SLOW_LEDGER_SECONDS
+        if is_ledger_busy or not self._waitlist.can_free_slot(request):
             self._refuse_new_request(request, reader, _describe_denial(request.model))
         elif request.may_be_repeat and not is_from_queue and clock.monotonic() < deadline:
             self._find_key(request, reader, lambda: self._waitlist.add_request(waiting, clock.monotonic()))
