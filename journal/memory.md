@@ -81,7 +81,7 @@ No run was longer than an hour.
 | Mechanism | Decision |
 |---|---|
 | Full collections every 3 to 6 hours, from 512 MiB, and by the rate of garbage | Deleted. One runs only above 1 GiB, once per doubling, and logs a warning. |
-| Young collections every 0.1 s | Kept. They take about a millisecond, and free what an untested error path may leave. |
+| Young collections every 0.1 s | Kept, for what an untested error path may leave. While they find nothing, they now run [only in every tenth interval](request-steps.md). |
 | `MADV_COLLAPSE` every 5 s, in a thread | Kept, by the figures below. |
 
 Nine TLS processes on an otherwise idle 32-vCPU AMD EPYC virtual machine, three alternating pairs. Each side had one run with a slower host.

@@ -20,7 +20,7 @@ async def wait_for_young_collection() -> None:
     await wait_until(lambda: references.append(weakref.ref(Cycle())) or not all(item() for item in references))
 
 
-async def test_young_cycle_is_freed_soon_and_an_old_one_once_per_doubling_of_memory(
+async def test_old_cycle_is_freed_once_per_doubling_of_memory(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     resident_bytes = 0
