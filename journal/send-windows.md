@@ -34,6 +34,8 @@ In [three rounds](alternating-reads.md#results), a router got 10,700 reports a s
 The p99 did not rise there. On loopback the sender's core runs the receiver's TCP, so a router behind a real interface should save more.
 
 ## The costs
+- **Some latency:** 2.5 to 3.5 ms by the last row of [the tuning](#tuning). In the simulator, the median wait of an event's oldest token rose to 107 ms in one test, whose limit had been 105.
+  That limit is now two ticks plus the simulator's commit time and jitter, 123 ms, so it would not notice a window that costs 15 ms. A unit test checks the window's phase instead.
 - **A worker that vanishes loses the tokens that it holds.** Its streams' stalls then start earlier, by about 45 ms on average, and a silent worker is found after 150 ms instead of 100 during a storm. Both are calculated, not measured.
   So while the fleet loses workers, only a process with over 65% of its CPU in use sends windows. Single losses in calm times do pay that price.
 - **Windows vanish when they are needed most.** A saturated machine delays pings and frames, the deviation grows, and a window that would start a whole tick early is not sent. Saturated routers got 22,000 to 37,000 reports
