@@ -42,6 +42,20 @@ two successors are each other's only follower. So the code for several open segm
 The one successor is still saturated for most of a second. Afterwards it is 76% busy instead of 63%, until the relayed streams end. The model does not charge it for leading their tokens.
 
 
+A router's four processes have eight different followers, and their successors are on four machines. **Two zones are the exception:** among 16 routers, a quarter then have all successors on one
+machine and a quarter on two, and among 24, a quarter have them on two. That machine's network would carry all of the takeovers. It was not measured.
+
+## On real routers
+Sixteen routers with TLS ran a shortened `storm-with-router-crash` at scale 0.18 on a 32-vCPU AMD EPYC virtual machine, alternately, with a stack sampler in each.
+
+| Seeds 3301 to 3303 | Routers, µs per token | Frames of entries and acknowledgements received per second | Journal messages |
+|---|---|---|---|
+| f2359971, four segments | 28.6, 26.4, 26.1 | 203, 217 (two runs) | 489, 505 |
+| 66e472fd, one | 24.9, 23.9, 23.2 | 127 (one run) | 127 |
+
+**The instrument spoiled these runs' stalls.** It forked and wrote its samples on each router's own core at about the time of the kill, because 16 routers started later than we had assumed. The killed
+router's streams had a p99 of 3.0, 1.5 and 2.0 s before, and 1.2, 0.87 and 2.8 s after. One run of f2359971 had 27 violations, all silences in the same second, 2 s before the kill.
+
 ## Entries between ticks
 On 16 real routers in a storm, a process then still received 66 frames of entries a second, where two leaders and 20 ticks explain 40. By that profile a frame cost 0.3 ms at its two
 ends and a log write 0.35 ms, so each further entry costs the three members over 2 ms. The simulator named their causes, among eight processes with 170 workers each:

@@ -50,17 +50,15 @@ def test_each_process_is_the_first_follower_of_one_neighbor_on_another_router(ro
 @pytest.mark.parametrize("zones", ["a", "ab", "abc"])
 @pytest.mark.parametrize("router_count", [16, 24, 32])
 def test_segments_of_a_router_are_taken_over_by_different_machines(router_count, zones):
-    member_sets = list_member_sets(build_peers([4] * router_count, zones))
+    """With two zones of up to 12 routers, some groups of the ring rotate in step. See journal/two-followers.md."""
+    member_sets, machine_counts = list_member_sets(build_peers([4] * router_count, zones)), Counter()
     for index in range(router_count):
-        successors = [first.info for leader, first, _ in member_sets if leader.info.router_id == f"r{index}"]
-        followers = {
-            info
-            for leader, *pair in member_sets
-            if leader.info.router_id == f"r{index}"
-            for info in (pair[0].info, pair[1].info)
-        }
-        assert len(followers) == 8
-        assert len({info.router_id for info in successors}) == 4 or zones == "ab"
+        pairs = [pair for leader, *pair in member_sets if leader.info.router_id == f"r{index}"]
+        assert len({follower.info for pair in pairs for follower in pair}) == 8
+        machine_counts[len({first.info.router_id for first, _ in pairs})] += 1
+
+    exceptions = {(16, "ab"): {4: 8, 2: 4, 1: 4}, (24, "ab"): {4: 18, 2: 6}}
+    assert machine_counts == exceptions.get((router_count, zones), {4: router_count})
 
 
 @pytest.mark.parametrize("zones", ["abc", "aaaaabbc"])
