@@ -1,0 +1,105 @@
+# The ledger as a log
+
+## The problem
+With [two copies of every row](ledger-mirror.md), each operation updates random pages of tables and indexes twice. PostgreSQL ended at 15,000 operations/s,
+its primary needed two cores for the peak's 8,000, and SQLite ended at 4,500. A receipt took 780 bytes. A prototype with its state in memory and one row for each batch had done
+48,000/s. It had no snapshots, lists, retention or rare operations, and its indexes would have taken 7 to 15 GB.
+
+## Options
+Only the last row was built, so the other verdicts are estimates.
+
+| Design | Verdict |
+|---|---|
+| The prototype, with a forked snapshot | A fork of 3 GB pauses the writer, and reference counts then copy most of its memory. Transfers and deletions are kept forever, so memory has no bound. |
+| The tables as the snapshot, written behind the log | With 10 million wallets in even use, few writes coalesce. It keeps most of the cost. |
+| A local key-value store that the log feeds | A new node still needs a snapshot, and that store's pages need their own protection. |
+| Every row in pages, under a tree of hashes | Transfers need two indexes and grow forever, which is what SQL does well. It replaces about 200 lines of statements by more, and needs its own repair. |
+| **Wallets, receipts and earnings in pages, and the rare rows in their tables** | Chosen. The mirror, its repair, the backups and the rules stay as they are. |
+
+## The design
+**Pages and batches.** A page is a dictionary of encoded rows, and one compressed row in the database. A batch is a list of new values, so a replay needs no rules. The cache changes
+only after a commit, so an error leaves nothing to undo. The version in `totals` still fences a second service, and the hash chain tells a service that its database was restored.
+
+**No snapshot.** Each batch also stores the pages that have been dirty longest, in proportion to its own size. So the log's length follows the size of the state, and no batch is much
+slower than the next. A stored page names the last batch that it includes. A replay skips what a page already has, and so may start while another service writes.
+
+**Indexes.** A page of receipts is 256 consecutive streams of one segment, so a receipt needs no index. Idempotency keys and keyless groups have 16 bytes each in 2^20 rows, and expired
+entries are dropped when a row next grows. Each hour has an index from wallets to pages. Revocations, and a mark for each group with a retry, are in pages as well as in their tables, so that a
+reservation or settlement runs no query of its own.
+
+**Scans** run on the writer's event loop, one page at a time, because another process would have to replay the log first. The audit sees one state through an undo log, and keeps a hashed sum for each
+bucket of wallets instead of 10 million sums. Its second pass names the wallets of a bucket that is not zero.
+
+**Damage.** The two new tables are mirrored like the others. A repair rewrites a whole table, which for a week of the peak would take hours, so PostgreSQL spreads the pages over 32.
+Retention replaces each page by an empty one before it deletes the hour, because a repair takes the union of both copies and would bring a deleted page back.
+
+**The switch** creates the tables and renames one column of `totals`. Every transaction of every release names that column, so no service can use the old tables afterwards, even one that was paused. It is no numbered migration,
+because on SQLite that rewrites a whole file, and on PostgreSQL it must give way to a running `pg_dump`. The old tables then serve every miss, and old receipts are settled where they are.
+
+**Later fields.** Rows are arrays with defaults at the end, so a receipt's own token count, its prices or a key's budget need no migration. `ReceiptRecord` is also the row of the old table, whose statements must then take only its first 15 fields.
+Sums by key, model or hour are a new prefix of pages, incremented as the earnings are.
+
+## Results
+All machines were shared. On the first, an AMD EPYC with 32 cores, six benchmarks ran side by side, each on its own cores. On the second, a Xeon at load averages of 16 to 60, Python ran about three times slower than usual.
+The runs on the first stored 1.5 bytes of pages for each byte of the log instead of today's 2.5. Its throughput runs also numbered the streams across segments, which left only 24 receipts in a page.
+
+`python -m benchmarks.ledger_throughput DIR --rates 8000 30000 --seconds 10 --standbys 2 --checkpoint`, with `--log` or `--receipts 0`, on the first machine. It has 1 million wallets, and all processes share four cores.
+
+| | Tables, before | Log | Tables, after |
+|---|---|---|---|
+| p50 / p99 at 8,000 operations/s, ms | 228 / 398 | 80 / 127 | 86 / 428 |
+| Cores of the service, the primary, and each standby with its service | 0.62, 1.44, 0.33 | 0.72, 0.16, 0.18 | 0.57, 1.11, 0.22 |
+| WAL, MB/s | 17.6 | 4.5 | 19.3 |
+| Completed of 30,000 offered | 9,479 | 19,808 | 15,222 |
+
+Three runs of each were planned. **The first run of the other group, one of the log, had not ended after 640 s, and its output was lost, so the cause is unknown.** Four smaller repeats on the second machine ended with balanced audits.
+Another run of the log completed 15,995 of 24,000 without standbys. On the second machine, without standbys, the log took 1.0 cores at the peak and the tables 2.0, at a p99 of 162 and 177 ms.
+
+`python -m benchmarks.ledger_batches DIR` on the first machine gives SQLite's CPU time for each operation in µs, in three alternating runs:
+
+| Workload | Tables | Log |
+|---|---|---|
+| Idempotency keys, batches of 10 | 348, 299, 347 | 181, 174, 228 |
+| Idempotency keys, batches of 400 | 171, 181, 189 | 44, 50, 49 |
+| Keyless requests, batches of 200 | 194, 190, 189 | 60, 57, 56 |
+| Identical retries, batches of 200 | 421, 401, 418 | 343, 278, 346 |
+
+The last row includes the faster rule for retries. By itself, in one run on the second machine, that took the tables from 1,057 to 417 µs and the log from 914 to 322.
+
+| Target, with 10 million wallets | Measured |
+|---|---|
+| 40,000 operations/s at a p99 of 200 ms, for ten minutes | **Missed.** The first machine served 8,000 for two minutes at a p99 of 131 ms, without standbys and with every list run once. The second ended at 10,000, with one standby. |
+| Half of 0.4.0's 390 bytes for each receipt | 66 bytes in a page and 7 in the index by wallet, so about 155 for both copies with PostgreSQL's overhead. The log itself took another 0.7 GB. |
+| 4 GB of memory | 2.57 GB after 3.6 million receipts. Two hours of keys should make that about 3.3 GB, which was not run. |
+| A cold start in 60 s | **Not shown.** On the second machine it took 41 s of CPU time, and 72 and 77 s in all, while other work had priority. With the ratio of 1.5, two starts took 67 and 101 s. |
+| A takeover within 1 s | 0.29 s from the promotion to the first answer, in one run at 4,000 operations/s. In an overload it took 2.4 s. |
+
+Lists took 0.04 to 0.6 s in that run at 8,000 operations/s, soon after its start. The export, the deletion and the repair of an hour of the peak were not measured.
+
+`python -m benchmarks.page_faults.sweep DIR TARGET --log` gave no wrong answer and no lasting error. The catalogs were not swept, and `pg_xact` only in the tests' sample.
+
+| Pages | Trials | Repaired | No effect |
+|---|---|---|---|
+| SQLite's files, all | 456 | 443 | 13 |
+| SQLite's WAL, all | 840 | 694 | 146 |
+| PostgreSQL's tables, indexes and TOAST, a sample | 480 | 250 | 230 |
+
+Of eight defects that we put into the log's code, the first tests found five. The other three now fail a test too.
+
+## What it deletes
+Nothing yet, because services of 0.5.0 need the tables until the cluster version is 2. The log adds 1,400 lines. Once no supported release writes to the tables, the writer processes, the shards, the SQL that writes wallets and
+earnings, and the SQL of the audit and of the self-dealing report can go, about 500 lines. The hourly tables and their merging, 200 more, can go once old receipts are imported too. So the log is more code than the tables were.
+
+## Wrong guesses and failures
+- **We expected the storage to add 9 µs to the rules' 12.** It costs about twice as much as decoding and the rules together. The profile is flat: a quarter is cache misses in dictionaries, and the rest is
+  encoding, decoding and locating each row in Python. The prototype kept live objects and had no index by wallet. Huge pages (`PYTHONMALLOC=malloc` with `glibc.malloc.hugetlb=1`) showed no gain in one noisy pair of runs.
+- **One thread is the limit.** On a machine whose other work slowed Python threefold, the log ended at 9,600 operations/s and the tables, with their five writers, at 12,500.
+- **A scan that only yielded to the event loop** ran a step between any two of a transaction. An audit at 16,000 operations/s made the service fall behind for minutes. Now a scan also waits for the running transaction.
+- **Identical retries were slow in the rules, not in the storage.** The log alone took them from 1,060 to 910 µs. Sorting in C instead of three heaps, and stopping early, gave the rest.
+- **A client that repeats a scan sends no heartbeat,** so a service never noticed that the scan's damage had closed its storage. A failed scan now starts a batch.
+- Reading the code found two more. A cache that was discarded during the retention could have made a page look exported, and a standby of a restored dump would have reported its foreign record of commits as damage.
+
+## Not built
+- Overlapping a batch's rules with the previous commit. The saturated service is idle for 15% of the time.
+- Pages in arrays with compiled kernels, which would remove at most the quarter that is cache misses.
+- A repair of single pages, and an import of old receipts.
