@@ -2,15 +2,13 @@
 
 import asyncio
 import contextlib
-from dataclasses import dataclass
-from pathlib import Path
 
 import asyncpg
 import pytest
 
 from benchmarks.ledger_throughput import require_standbys, run_standby
 from benchmarks.page_faults.sweep import run_trials
-from benchmarks.page_faults.targets import SERVER_PARAMETERS, SKIP_TRANSACTION_IDS
+from benchmarks.page_faults.targets import SKIP_TRANSACTION_IDS
 from nobleflow.ledger.client import LedgerError
 from nobleflow.ledger.service.retention import delete_expired_partitions, expire_partitions
 from nobleflow.ledger.state import StateKeys
@@ -19,37 +17,12 @@ from nobleflow.ledger.storage.interface import DamageError
 from nobleflow.ledger.storage.postgres_connections import translate_errors
 from nobleflow.protocol.identifiers import decode_receipt
 from nobleflow.protocol.ledger import Audit, Deposit, ListRevocations, ListTransfers, RevokeKey, Settle
-from tests.integration.ledger.standalone_postgres import run_standalone_postgres
+from tests.integration.ledger.damaged_server import PAGE_BYTES, Server
 from tests.integration.ledger.support import Database, build_reserve, run_ledger
 from tests.support.waiting import wait_until
 
-PAGE_BYTES, DAY_SECONDS = 8192, 86400
+DAY_SECONDS = 86400
 WALLET_IDS = [f"wallet-{index}" for index in range(500)]
-
-
-@dataclass
-class Server:
-    """Pages are changed while it is stopped, so that no cache hides them."""
-
-    directory: Path
-    port: int
-    stack: contextlib.ExitStack
-
-    def start_server(self) -> Database:
-        dsn = self.stack.enter_context(run_standalone_postgres(self.directory, self.port, SERVER_PARAMETERS))
-        self.database = Database(self.directory, dsn)
-        return self.database
-
-    async def get_file(self, relation: str) -> Path:
-        await self.database.run_sql("CHECKPOINT")
-        [(path,)] = await self.database.run_sql(f"SELECT pg_relation_filepath('{relation}')")
-        return self.directory / "data" / path
-
-    def write_pages(self, path: Path, content: bytes = bytes(PAGE_BYTES)) -> None:
-        self.stack.close()
-        with path.open("r+b") as file:
-            file.write(content)
-        self.start_server()
 
 
 @pytest.fixture
@@ -225,10 +198,11 @@ async def test_read_error_counts_as_damage_of_its_file():
     assert caught.value.suspects == {"16400"}
 
 
-@pytest.mark.parametrize("later_block_count", [0, 4])
+@pytest.mark.parametrize(("later_block_count", "has_log"), [(0, False), (4, False), (0, True), (4, True)])
 async def test_zeroed_commit_log_stops_the_service_instead_of_losing_a_revocation(
-    server, allocate_port, later_block_count
+    server, allocate_port, later_block_count, has_log
 ):
+    server.has_log = server.database.has_log = has_log
     async with run_ledger(server.database.create_storage(), allocate_port()) as ledger:
         await ledger.create_wallets(["alice"], 100)
         for _ in range(3):
