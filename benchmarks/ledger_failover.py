@@ -10,10 +10,12 @@ fault (outage), and the longest that ended after it. The latter includes stalls 
 import argparse
 import asyncio
 import contextlib
+import dataclasses
 import json
 import os
 import random
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -21,8 +23,11 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import asyncpg
+
 from benchmarks.ledger_faults import delay_links, get_log_sizes, slow_down_standby, wait_for_promotion
 from benchmarks.ledger_load import LedgerLoad, wait_until_fully_replicated
+from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.node import LedgerNode
 from nobleflow.network.event_loop import run_event_loop
@@ -34,6 +39,11 @@ FAULTS += ["pause_successor:primary", "slow_successor:primary"]
 FAULT_SECONDS = 6.0
 SLOW_ROUND_TRIP_SECONDS = 0.6
 BUSY_PROCESSES_PER_CORE = 15
+RECEIPT_CHUNK_SIZE = 250_000
+RECEIPT_ROWS = f"""SELECT sha256(int8send(number)) AS receipt, 'wallet-' || number AS wallet_id, 'settled' AS state,
+    1000::int8 AS reserved, 500::int8 AS charged, 'worker-' || number AS worker_id, 500::int8 AS paid,
+    repeat('k', 32)::bytea AS key_hashes FROM generate_series(1::int8, {RECEIPT_CHUNK_SIZE}) AS number"""
+SMALL_WAL = ["wal_keep_size=512MB", "max_wal_size=512MB"]
 
 
 @contextlib.asynccontextmanager
@@ -97,14 +107,36 @@ async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNod
             await cluster.restart(node, disk={"empty_disk": "empty", "old_disk": "snapshot"}.get(action, "intact"))
 
 
-async def measure_fault(fault: str, directory: Path, trial_count: int, operations_per_second: int) -> bool:
+async def store_receipts(cluster: LocalCluster, receipt_count: int) -> int:
+    """Fill a table with rows like those of `receipts`, so that a clone takes long. Return the size in bytes."""
+    primary, *_ = await wait_until_fully_replicated(cluster)
+    context = TlsFiles(primary.data_directory / "servers/tls").create_context(ssl.Purpose.SERVER_AUTH)
+    connection = await asyncpg.connect(host=primary.host, port=primary.port + 1, user="postgres", ssl=context)
+    try:
+        await connection.execute(f"CREATE TABLE stored_receipts AS {RECEIPT_ROWS} WITH NO DATA")
+        for _ in range(0, receipt_count, RECEIPT_CHUNK_SIZE):
+            await connection.execute(f"INSERT INTO stored_receipts {RECEIPT_ROWS}")
+            await wait_until_fully_replicated(cluster)
+        await connection.execute("CHECKPOINT")
+        return int(await connection.fetchval("SELECT sum(pg_database_size(oid)) FROM pg_database"))
+    finally:
+        connection.terminate()
+
+
+async def measure_fault(
+    fault: str, directory: Path, trial_count: int, operations_per_second: int, receipt_count: int
+) -> bool:
     """Print one JSON line, and return whether the ledger holds exactly what it acknowledged."""
     action, role = fault.split(":")
     config = ClusterConfig(
         directory=directory, ledger="postgres", router_count=0, network_faults=True, disk_faults=action == "power_loss"
     )
+    if receipt_count:
+        config = dataclasses.replace(config, ledger_options={"postgres_parameter": SMALL_WAL})
     outages, rejoin_gaps, rejoin_durations = [], [], []
     async with LocalCluster(config) as cluster:
+        if receipt_count:
+            print(f"database_bytes={await store_receipts(cluster, receipt_count)}", flush=True)
         if action == "old_disk":
             for node in cluster.ledger_nodes:
                 await wait_until_fully_replicated(cluster)
@@ -129,12 +161,14 @@ async def measure_fault(fault: str, directory: Path, trial_count: int, operation
                 rejoin_gaps.append(round(load.get_longest_outage(return_time, end_time), 2))
         violations = await load.find_violations()
         failover_count = sum(node.log_file.read_bytes().count(b"server promoted") for node in cluster.ledger_nodes) - 1
+        clone_count = sum(node.log_file.read_bytes().count(b"cloning it again") for node in cluster.ledger_nodes)
     result = {
         "fault": fault,
         "outage_seconds": outages,
         "gap_during_rejoin_seconds": rejoin_gaps,
         "rejoin_seconds": rejoin_durations,
         "failover_count": failover_count,
+        "clone_count": clone_count,
         "reservation_count": len(load.reservation_times),
         "load_average": round(os.getloadavg()[0]),
         "violations": violations[:5],
@@ -148,6 +182,7 @@ def main() -> None:
     parser.add_argument("faults", nargs="*", default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
     parser.add_argument("--trials", type=int, default=5)
     parser.add_argument("--operations-per-second", type=int, default=8000)
+    parser.add_argument("--stored-receipts", type=int, default=0, help="20,000,000 need about 16 GB of disk.")
     parser.add_argument("--keep", type=Path, help="Keep each cluster's logs and data under this directory.")
     arguments = parser.parse_args()
     if unknown := set(arguments.faults) - set(FAULTS):
@@ -157,7 +192,11 @@ def main() -> None:
         with tempfile.TemporaryDirectory() as temporary_directory:
             directory = (arguments.keep or Path(temporary_directory)) / fault.replace(":", "-")
             results.append(
-                run_event_loop(measure_fault(fault, directory, arguments.trials, arguments.operations_per_second))
+                run_event_loop(
+                    measure_fault(
+                        fault, directory, arguments.trials, arguments.operations_per_second, arguments.stored_receipts
+                    )
+                )
             )
     sys.exit(0 if all(results) else 1)
 

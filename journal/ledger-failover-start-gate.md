@@ -1,5 +1,7 @@
 # Ledger nodes with old or empty disks
 
+This is the design of cluster version 1. [An election](ledger-failover-election.md) replaces it from version 2 on.
+
 ## Problem
 
 Patroni promotes any node that etcd's `/sync` key lists, and assumes that its disk has what it once flushed. An earlier

@@ -1,5 +1,7 @@
 # Failing the ledger over in under 3 seconds
 
+This is the design of cluster version 1. [An election](ledger-failover-election.md) replaces it from version 2 on.
+
 ## Problem
 
 The ledger is PostgreSQL on three machines, and admission may stop for at most 3 s when any one of them fails. Patroni
