@@ -141,3 +141,21 @@ async def test_primary_whose_heartbeats_pass_but_whose_wal_does_not_is_replaced(
     await run_program(*nft, "delete table inet firewall")
     await assert_balance(cluster, 877)
     assert [node.node_id for node in standbys if "cannot catch up" in node.read_log()] == []
+
+
+async def test_standby_does_not_stream_from_its_restarted_primary(start_cluster):
+    """That server may have an old disk, and then could not shut down while a standby that is ahead is connected."""
+    cluster, (primary, attached, absent) = await start_ledger(start_cluster)
+    await cluster.kill([absent])
+    await deposit_credits(cluster, 777)
+    await cluster.kill([primary])
+    log_size = len(attached.read_log())
+
+    await cluster.restart(primary)
+
+    await wait_until(lambda: "database measured" in primary.read_log(), TIMEOUT_SECONDS)
+    messages = ("server is in hot standby mode", "started streaming WAL")
+    await wait_until(lambda: any(text in attached.read_log()[log_size:] for text in messages), TIMEOUT_SECONDS)
+    assert messages[1] not in attached.read_log()[log_size:]
+    await cluster.restart(absent)
+    await assert_balance(cluster, 877)

@@ -1,6 +1,7 @@
 """Creates and measures the local database while its server is not running."""
 
 import asyncio
+import contextlib
 import logging
 import re
 import shutil
@@ -33,6 +34,9 @@ from nobleflow.ledger.node.server_config import (
 )
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import replace_file, sync_path
+
+STOP_TIMEOUT_SECONDS = 8.0
+"""A server that takes longer to shut down is killed, and recovers at its next start."""
 
 _END_OF_WAL_MESSAGE = b"waiting for WAL to become available"
 _PAUSE_MESSAGE = b"recovery has paused"
@@ -175,8 +179,10 @@ class LocalDatabase:
                 await self._inspect_server()
                 return identification
             finally:
-                server.send_signal(signal.SIGINT)  # A fast shutdown.
-                await server.communicate()
+                server.send_signal(signal.SIGINT)  # A fast shutdown, which waits for every replication client.
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(STOP_TIMEOUT_SECONDS):
+                        await server.communicate()
 
     async def _inspect_server(self) -> None:
         """A subclass may query the server here, after it has replayed all its WAL."""

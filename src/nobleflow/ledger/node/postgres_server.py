@@ -13,7 +13,7 @@ import asyncpg
 from nobleflow.ledger.node.binaries import Command, find_postgres_directory
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.config import Member, NodeConfig
-from nobleflow.ledger.node.database import LocalDatabase
+from nobleflow.ledger.node.database import STOP_TIMEOUT_SECONDS, LocalDatabase
 from nobleflow.ledger.node.history import (
     History,
     format_wal_position,
@@ -38,10 +38,15 @@ from nobleflow.ledger.node.server_config import (
 _POLL_INTERVAL_SECONDS = 0.003
 _MAX_POLL_INTERVAL_SECONDS = 0.2
 _CHECKPOINT_TIMEOUT_SECONDS = 4.0
-_STOP_TIMEOUT_SECONDS = 8.0
 _PROBE_TIMEOUT_SECONDS = 6.0
-# The WAL receiver ignores connect_timeout.
-_RECEIVER_OPTIONS = {"tcp_user_timeout": "4000", "keepalives_idle": "2", "keepalives_interval": "1"}
+_RECEIVER_OPTIONS = {
+    # A restarted primary is a standby, perhaps with less WAL. It could not shut down while this one streams from it.
+    "target_session_attrs": "primary",
+    # The WAL receiver ignores connect_timeout.
+    "tcp_user_timeout": "4000",
+    "keepalives_idle": "2",
+    "keepalives_interval": "1",
+}
 
 _RECOVERY_QUERY = """SELECT pg_last_wal_replay_lsn(), coalesce(pg_last_wal_receive_lsn(), '0/0'),
     EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walreceiver'),
@@ -100,7 +105,7 @@ class PostgresServer:
     async def stop(self) -> None:
         """A primary first sends all its WAL to the standbys that respond, so that it can follow either of them."""
         with contextlib.suppress(TimeoutError, ProcessLookupError, ServerError):
-            async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+            async with asyncio.timeout(STOP_TIMEOUT_SECONDS):
                 if self._process:
                     await self._reconfigure(wal_sender_timeout="2s")
                     self._process.send_signal(signal.SIGINT)  # A fast shutdown.
