@@ -26,8 +26,8 @@ from nobleflow.localcluster.process_tree import signal_processes
 from nobleflow.network.event_loop import run_event_loop
 
 ACTIONS = ("kill", "kill", "power_loss", "stop", "pause", "pause", "pause_child", "partition", "partition_outbound")
-DURATIONS_SECONDS = (0.1, 0.5, 0.6, 1.2, 2, 5, 12)
-"""Two end during a failover, and the longest exceeds every timeout."""
+DURATIONS_SECONDS = (0.1, 0.5, 0.6, 1.2, 2, 5, 12, 25)
+"""Two end during a failover, and the longest exceeds the timeout of a hung service."""
 ISOLATIONS: dict[str, Isolation] = {"partition": "peers", "partition_outbound": "peers_outbound"}
 
 
@@ -35,7 +35,10 @@ async def pause_child(node: LedgerNode, random: Random, duration_seconds: float)
     """Pause only the supervisor, the ledger service, or one process of PostgreSQL."""
     with contextlib.suppress(psutil.Error):
         supervisor = psutil.Process(node.pid)
-        process = random.choice([supervisor, random.choice([supervisor, *supervisor.children(recursive=True)])])
+        descendants = supervisor.children(recursive=True)
+        services = [process for process in supervisor.children() if "serve" in process.cmdline()]
+        servers = [process for process in descendants if process.name() == "postgres"]
+        process = random.choice(random.choice([[supervisor], services, servers]) or [supervisor])
         signal_processes([process], signal.SIGSTOP)
         await asyncio.sleep(duration_seconds)
         signal_processes([process], signal.SIGCONT)

@@ -76,6 +76,22 @@ It found no lost commit, but two faults of liveness that the tests on real nodes
 - With one stale heartbeat, a ballot failed and was proposed again at the speed of the network, and each used up a term. Now a node waits 0.25 s.
 - A primary kept the ballot that it had won, and so was not available when both peers restarted. The three then waited without end.
 
+The long searches found no violation in 1,127,887 states within four bounds (up to two commits, two failures or three restarts), nor in 10,000 random walks of
+725,753 steps with four restarts and eight link faults each. One search first reported a loss, which is figure 8 of the Raft paper: the model had counted a record of an
+earlier term as acknowledged once a standby had it. That record's client is gone by then, and the service commits a record of its own before any answer, also to a read.
+The rule depends on that.
+
+## The round that the prototype did not finish
+
+One of the prototype's 45 rounds never regained three healthy nodes. Its logs are gone, so we cannot prove the cause, but we found one that has this effect. A clone has only the WAL
+from its own start on. If it is later elected, a standby that is further behind has a prefix of its history, attaches, and asks without end for a segment that does not exist. The prototype
+cloned only diverged standbys. We forced that order on it, and its standby logged `requested WAL segment has already been removed` until the run ended. Our soak meets the same state
+about once in eight rounds, and clones the standby.
+
+Our own soak then failed in its 52nd round, for another reason. A standby stayed attached to a primary that restarted with an old disk, and streamed from the server that replays the WAL
+at a node's start. That server's shutdown waits until its standby confirms exactly the position that it has sent, and this standby was ahead. So the node never finished its start, and the other two
+needed it. A standby now connects only to a primary (`target_session_attrs`), and that shutdown has a timeout.
+
 ## What failed on the way
 
 - **A hung service died of SIGHUP at a handover.** PostgreSQL was the only process whose parent is in another group of the session, so its exit orphaned

@@ -22,13 +22,10 @@ from nobleflow.localcluster import LocalCluster
 from nobleflow.localcluster.system import run_program
 from nobleflow.protocol.ledger import GetWallets
 from tests.conftest import ClusterFactory
+from tests.support.integration.ledger_scenarios import start_nodes
 from tests.support.waiting import wait_until
 
 OPERATIONS_PER_SECOND = 1000
-
-
-async def start_ledger(start_cluster: ClusterFactory, **fields: object) -> LocalCluster:
-    return await start_cluster(ledger="postgres", router_count=0, **fields)
 
 
 @contextlib.asynccontextmanager
@@ -55,7 +52,7 @@ def list_descendants(pid: int) -> list[psutil.Process]:
 async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_nothing(
     start_cluster: ClusterFactory,
 ) -> None:
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster)
     async with run_verified_load(cluster) as load:
         primary, _, _ = await wait_until_fully_replicated(cluster)
         await cluster.save_snapshot(primary)
@@ -72,7 +69,7 @@ async def test_killing_the_process_group_of_the_primary_ends_the_node_and_loses_
 
 
 async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_cluster: ClusterFactory) -> None:
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster)
     async with run_verified_load(cluster):
         _, standby, _ = await wait_until_fully_replicated(cluster)
         [subreaper] = [
@@ -92,7 +89,7 @@ async def test_servers_of_a_killed_subreaper_end_and_the_node_rejoins(start_clus
 async def test_paused_primary_is_replaced_and_acknowledges_nothing_after_it_resumes(
     start_cluster: ClusterFactory,
 ) -> None:
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster)
     async with run_verified_load(cluster) as load:
         primary, _, _ = await wait_until_fully_replicated(cluster)
 
@@ -110,7 +107,7 @@ async def test_paused_primary_is_replaced_and_acknowledges_nothing_after_it_resu
 
 
 async def test_partition_and_power_loss_of_the_primary_lose_nothing(start_cluster: ClusterFactory) -> None:
-    cluster = await start_ledger(start_cluster, network_faults=True, disk_faults=True)
+    cluster = await start_nodes(start_cluster, network_faults=True, disk_faults=True)
     async with run_verified_load(cluster) as load:
         primary, _, _ = await wait_until_fully_replicated(cluster)
         partition = await cluster.partition([primary], "peers")
@@ -123,10 +120,11 @@ async def test_partition_and_power_loss_of_the_primary_lose_nothing(start_cluste
         await cluster.restart(primary)
 
 
+@pytest.mark.parametrize("cluster_version", [1, 2])
 async def test_rolled_back_standby_is_not_promoted_while_the_other_standby_is_late(
-    start_cluster: ClusterFactory,
+    start_cluster: ClusterFactory, cluster_version: int
 ) -> None:
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster, cluster_version)
     async with run_verified_load(cluster) as load:
         primary, rolled_back, late = await wait_until_fully_replicated(cluster)
         await cluster.save_snapshot(rolled_back)
@@ -144,9 +142,12 @@ async def test_rolled_back_standby_is_not_promoted_while_the_other_standby_is_la
         await cluster.restart(late)
 
 
-async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(start_cluster: ClusterFactory) -> None:
+@pytest.mark.parametrize("cluster_version", [1, 2])
+async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(
+    start_cluster: ClusterFactory, cluster_version: int
+) -> None:
     """The stale node never restarted, and still knows only the old term."""
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster, cluster_version)
     async with run_verified_load(cluster) as load:
         primary, rolled_back, stale = await wait_until_fully_replicated(cluster)
         await cluster.save_snapshot(rolled_back)
@@ -160,10 +161,11 @@ async def test_rolled_back_node_and_stale_node_do_not_form_a_quorum(start_cluste
         await cluster.restart(primary)
 
 
+@pytest.mark.parametrize("cluster_version", [1, 2])
 async def test_cluster_forms_again_while_one_node_is_empty_and_another_has_diverged(
-    start_cluster: ClusterFactory,
+    start_cluster: ClusterFactory, cluster_version: int
 ) -> None:
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster, cluster_version)
     async with run_verified_load(cluster) as load:
         diverged, intact, emptied = await wait_until_fully_replicated(cluster)
         processes = list_descendants(diverged.pid)
@@ -192,7 +194,7 @@ async def test_cluster_forms_again_while_one_node_is_empty_and_another_has_diver
 async def test_empty_nodes_never_create_a_second_cluster_and_copy_a_restored_backup(
     start_cluster: ClusterFactory, tmp_path: Path
 ) -> None:
-    cluster = await start_ledger(start_cluster)
+    cluster = await start_nodes(start_cluster)
     await cluster.create_wallet(123, "saved")
     *empty_nodes, restored = cluster.ledger_nodes
     tls = write_certificates(tmp_path / "tls", cluster.read_ledger_secrets(), "operator.invalid")
@@ -214,7 +216,7 @@ async def test_empty_nodes_never_create_a_second_cluster_and_copy_a_restored_bac
 
 async def test_standby_is_cloned_again_if_the_primary_no_longer_has_its_wal(start_cluster: ClusterFactory) -> None:
     parameters = ["wal_keep_size=16MB", "min_wal_size=32MB", "max_wal_size=32MB"]
-    cluster = await start_ledger(start_cluster, ledger_options={"postgres_parameter": parameters})
+    cluster = await start_nodes(start_cluster, ledger_options={"postgres_parameter": parameters})
     async with run_verified_load(cluster):
         primary, standby, _ = await wait_until_fully_replicated(cluster)
         await cluster.kill([standby])

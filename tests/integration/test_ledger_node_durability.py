@@ -42,9 +42,14 @@ async def test_primary_that_resumes_after_its_successor_has_failed_does_not_lose
     await assert_balance(cluster, 877)
 
 
-async def test_former_primary_with_an_old_disk_gets_the_commits_that_it_lacks(start_cluster: ClusterFactory) -> None:
+@pytest.mark.parametrize("cluster_version", [1, 2])
+async def test_former_primary_with_an_old_disk_gets_the_commits_that_it_lacks(
+    start_cluster: ClusterFactory, cluster_version: int
+) -> None:
     """With archiving, a shutdown and a recovery in single-user mode write different WAL up to the same position."""
-    cluster, (primary, *_) = await start_ledger(start_cluster, "archive_mode=always", "archive_command=true")
+    cluster, (primary, *_) = await start_ledger(
+        start_cluster, "archive_mode=always", "archive_command=true", cluster_version=cluster_version
+    )
     await cluster.save_snapshot(primary)
     await deposit_credits(cluster, 777)
     psutil.Process(primary.pid).terminate()

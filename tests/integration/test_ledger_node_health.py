@@ -82,14 +82,15 @@ async def test_primary_with_a_damaged_page_switches_over(
     assert cluster.ledger_client.rollback_count == 0
 
 
+@pytest.mark.parametrize("table", ["batches", "transfers"])
 async def test_promoted_node_with_a_zeroed_page_answers_correctly_and_stays_marked(
-    start_cluster: ClusterFactory,
+    start_cluster: ClusterFactory, table: str
 ) -> None:
     cluster, (primary, *standbys) = await start_ledger(start_cluster)
-    await fetch_value(primary, "VACUUM FREEZE transfers", "nobleflow")
+    await fetch_value(primary, f"VACUUM FREEZE {table}", "nobleflow")
     await fetch_value(primary, "CHECKPOINT")
     position = await fetch_value(primary, "SELECT pg_current_wal_lsn()::text")
-    path = await fetch_value(primary, "SELECT pg_relation_filepath('transfers')", "nobleflow")
+    path = await fetch_value(primary, f"SELECT pg_relation_filepath('{table}')", "nobleflow")
     for standby in standbys:
         await wait_until(partial(fetch_value, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'"))
         await fetch_value(standby, "CHECKPOINT")

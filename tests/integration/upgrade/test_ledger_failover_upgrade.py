@@ -2,8 +2,6 @@
 
 import asyncio
 import ssl
-import tarfile
-from pathlib import Path
 
 import psutil
 import pytest
@@ -12,6 +10,7 @@ from benchmarks.ledger_load import TIMEOUT_SECONDS, LedgerLoad, fetch_node_statu
 from nobleflow.ledger.node.certificates import write_certificates
 from nobleflow.ledger.node.config import Member
 from nobleflow.network.version_file import load_cluster_version
+from nobleflow.protocol.credentials import generate_secret
 from tests.support.integration.ledger_scenarios import (
     assert_balance,
     deposit_credits,
@@ -23,17 +22,8 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-async def version_1_ledger(start_cluster, tmp_path, monkeypatch):
-    """Release 0.5.0 creates the ledger, and this release runs it. The primary comes first."""
-    with tarfile.open(Path(__file__).with_name("0.5.0-source.tar.xz")) as archive:
-        archive.extractall(source := tmp_path / "previous-source", filter="data")
-    with monkeypatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(source))
-        cluster, nodes = await start_ledger(start_cluster)
-    await cluster.kill(nodes)
-    for node in nodes:
-        await cluster.restart(node)
-    return cluster, await wait_until_fully_replicated(cluster)
+async def version_1_ledger(start_cluster):
+    return await start_ledger(start_cluster, cluster_version=1)
 
 
 def find_patroni_subreaper(node):
@@ -58,6 +48,10 @@ async def test_nodes_leave_patroni_under_load_without_a_clone(version_1_ledger, 
     tls = write_certificates(tmp_path / "tls", cluster.read_ledger_secrets(), "operator.invalid")
     assert len(await list_accepting_servers(member, tls.create_context(ssl.Purpose.SERVER_AUTH))) == 6
     assert await list_accepting_servers(member, ssl.create_default_context(cafile=tls.authorities)) == []
+    for index, secret in enumerate([generate_secret(), *cluster.secrets.cluster_secrets]):
+        # The context trusts the server, so that only the server can refuse the connection.
+        other_tls = write_certificates(tmp_path / f"tls-{index}", [secret, *cluster.read_ledger_secrets()], "a.invalid")
+        assert await list_accepting_servers(member, other_tls.create_context(ssl.Purpose.SERVER_AUTH)) == []
     load = LedgerLoad(cluster, operations_per_second=500)
     async with load.run():
         await load.wait_for_progress()

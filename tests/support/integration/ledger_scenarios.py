@@ -3,8 +3,13 @@
 import contextlib
 import gzip
 import json
+import os
 import ssl
+import tarfile
+import tempfile
 import typing
+from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 import asyncpg
@@ -57,6 +62,7 @@ async def copy_database(database):
 
 
 DAY_SECONDS = 86400
+PREVIOUS_SOURCE_ARCHIVE = Path(__file__).parents[2] / "integration/upgrade/0.5.0-source.tar.xz"
 
 
 def generate_operations(random, operation_count, revoked_worker_ids=("x", "y")):
@@ -112,11 +118,28 @@ def read_exported_receipts(directory):
     return [json.loads(line) for path in sorted(directory.iterdir()) for line in gzip.open(path)]
 
 
+async def start_nodes(start_cluster: ClusterFactory, cluster_version: int = 2, **fields: object) -> LocalCluster:
+    """For version 1, at which Patroni runs, release 0.5.0 creates the ledger and this release restarts it."""
+    if cluster_version > 1:
+        return await start_cluster(ledger="postgres", router_count=0, **fields)
+    with tempfile.TemporaryDirectory() as source, tarfile.open(PREVIOUS_SOURCE_ARCHIVE) as archive:
+        Path(source).chmod(0o755)  # Patroni runs as another user.
+        archive.extractall(source, filter="data")
+        with patch.dict(os.environ, PYTHONPATH=source):
+            cluster = await start_cluster(ledger="postgres", router_count=0, **fields)
+        await cluster.kill(cluster.ledger_nodes)
+    for node in cluster.ledger_nodes:
+        await cluster.restart(node)
+    await wait_until_fully_replicated(cluster)
+    assert not any(status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values())
+    return cluster
+
+
 async def start_ledger(
-    start_cluster: ClusterFactory, *parameters: str, **fields: object
+    start_cluster: ClusterFactory, *parameters: str, cluster_version: int = 2, **fields: object
 ) -> tuple[LocalCluster, list[LedgerNode]]:
     options = {"postgres_parameter": list(parameters)}
-    cluster = await start_cluster(ledger="postgres", router_count=0, ledger_options=options, **fields)
+    cluster = await start_nodes(start_cluster, cluster_version, ledger_options=options, **fields)
     await cluster.create_wallet(100, "alice")
     return cluster, await wait_until_fully_replicated(cluster)
 
