@@ -107,3 +107,32 @@ signal, so it still happens. In the same seed, client handshakes then were 273, 
 
 These four were decided on paper. Evicting a few clients first, as a probe, would avoid most of the first wave. It was not built, because it
 would delay every real partition by a round trip.
+
+### Measurements
+In the simulator, with the tests' criterion that every stream flows 6 to 8 s after the fault:
+
+| Fault of 6 s | Seeds | Recovered |
+|---|---|---|
+| An eighth | 0 to 11 | 12 |
+| A quarter | 42, from 100 on | 41 |
+
+The exception, seed 132, was no collapse. A new request took the slot of one stream whose reader had been sent away, and the prefill of its 3,400 tokens
+ended 9 s after the fault. So any change may still fail one of the fixed seeds. Keeping unread slots while the factor is raised would prevent that case, and was not built.
+
+`overload_recovery network --faulty-routers 8 --processes 1 --slowdown 8 --fault-seconds 6` compares the 15 s before the fault with the 15 s that start 15 s after it. Of seeds
+21 to 27, five were within 10% on all three figures. One had a first token 11% later, and one a first token and a stall 12% worse. All accepted every request, and none had an
+interruption. The figures also vary by over 20% between seeds before any fault, and no run without a fault was made to separate that noise.
+
+`benchmarks.network_overload` limits the packets of five real routers in network namespaces, with 270 streams. One run each, on a busy machine:
+
+| | An eighth | A 64th | A 64th, without the detection |
+|---|---|---|---|
+| Tokens/s from 35 to 40 s; the fault ends at 36 | 10,300 | 21,300 | 94 |
+| First token of the requests of the next 5 s, and of the 5 s after; 1.1 s before | 1.16; 1.09 | 1.10; 1.07 | 8.8; 4.6 |
+| Refused requests | 1 | 208 | 48 |
+| Handoffs | 9 | 9 | 74 |
+| From 15 s after the fault: accepted; first token, s | 100%; 1.00 | 100%; 1.00 | 100%; 1.16 |
+| Mean longest stall, before and from 15 s after, s | 0.13; 0.15 | 0.13; 0.15 | 0.12; 0.19 |
+
+Real TCP merges its writes, so an eighth hardly disturbs so small a cluster, and at a 64th it also recovers without the detection, about 10 s later. The price of the detection is the
+refusals, which last until 4 s after the fault. The earlier stall is too low, because the fault cuts those streams' measurement short.

@@ -39,3 +39,17 @@ Other wallets then had 68 to 93% of their requests accepted over four seeds, aga
 Each refusal counts as part of a backlog until its `Retry-After` has passed. The next one gets the backlog ahead of it, times the measured time between two slots,
 halved so that no slot stays idle. With wallets taking turns, a wallet's request is behind at most as many of each other wallet as of its own. The limit is 15 s.
 Our clients wait at least that long, and the OpenAI SDKs already did.
+
+## Measurements
+Three real routers with 150 slots, 200 wallets and the Python client, which gives up after 60 s. One run each of 0.5.0 and of this change, which has other changes too. The machine was
+busy, and the load's arrivals were late and uneven in the first case.
+
+| Case | 0.5.0 | With the queue |
+|---|---|---|
+| Ten times the capacity for 25 s: served, of 2,929 | 1,434 | 1,345 |
+| Their first token, p50 | 20.5 s | 20.2 s |
+| 1.4 times the capacity for 150 s, half from one wallet: the others' 951 calls; first token p50 / p99 | All served; 0.32 / 2.21 s | All served; 0.38 / 1.93 s |
+| That wallet's calls served, of 942 | 677 | 701 |
+
+**A lasting overload is no better.** The fleet was full in both, with four to eight free slots, so the number served depends only on how long the load lasted. A retry still competes with new
+requests on equal terms. Serving the oldest first would need a signed ticket in the refusal, which was not built. The wait helps a fleet that is full only for moments, and that gain is shown only by the tests.
