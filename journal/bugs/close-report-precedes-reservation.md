@@ -19,6 +19,9 @@ The operation needs cluster version 2. At version 1 the report is dropped as bef
 **Failed attempt.** At first a later request got the stream that the key named. If that reservation was then withdrawn, the request got 503 forever, which
 the simulator showed in 1 of 130 seeds. A repeated report had the same fault, so it now asks the ledger whether the receipt exists.
 
+The marker's receipt was at first the time and a hash, so each marker got a page of the log to itself, and pages were stored more slowly than they appeared. After
+100,000 reports the tester measured 131 MB more memory and a restart of 6.8 s. The markers of one second now share a page.
+
 **Rejected options.**
 
 - Remembering the report in the router that got it: the request may go through any other.
@@ -27,4 +30,4 @@ the simulator showed in 1 of 130 seeds. A repeated report had the same fault, so
 
 **Tests.** `test_request_that_races_its_final_report_pays_nothing` in the simulator, `test_closed_key_*` on every storage, and four mutants.
 
-**Cost.** One ledger row for each final report. Ordinary requests do no more work.
+**Cost.** One ledger row for each final report. Ordinary requests do no more work. Reports have no rate limit, so a wallet without credits can write such rows.

@@ -6,6 +6,8 @@ import time
 import pytest
 
 from nobleflow.ledger.client import LedgerError
+from nobleflow.ledger.log.layout import locate_receipt
+from nobleflow.ledger.rules import collect_keys
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
@@ -174,6 +176,18 @@ async def test_closed_key_names_its_stream_to_reports_only_and_outlasts_a_withdr
     for operation in (build_reserve(idempotency_key="k"), FindIdempotencyKey("alice", "k", b"hash")):
         assert (await ledger.execute(operation)).status == "idempotency_conflict"
     assert await get_amounts(ledger) == (100, 0)
+
+
+def test_closed_keys_of_one_second_share_a_page_of_the_log():
+    keys = collect_keys(CloseIdempotencyKey(f"wallet-{index % 7}", f"key-{index}", 1000) for index in range(500))
+    assert (len(keys.receipts), len({locate_receipt(receipt)[0] for receipt in keys.receipts})) == (500, 1)
+
+
+async def test_closed_keys_of_one_second_stay_distinct(ledger):
+    closed_at, keys = int(time.time()), [f"key-{index}" for index in range(1200)]
+    await asyncio.gather(*(ledger.execute(CloseIdempotencyKey("alice", key, closed_at)) for key in keys[:600]))
+    results = await asyncio.gather(*(ledger.execute(FindIdempotencyKey("alice", key, b"hash")) for key in keys))
+    assert [result.status for result in results] == ["idempotency_conflict"] * 600 + ["unknown_key"] * 600
 
 
 async def test_closed_key_expires_like_any_other(ledger, database):
