@@ -100,6 +100,7 @@ earnings, and the SQL of the audit and of the self-dealing report can go, about 
 - **A scan that only yielded to the event loop** ran a step between any two of a transaction. An audit at 16,000 operations/s made the service fall behind for minutes. Now a scan also waits for the running transaction.
 - **Identical retries were slow in the rules, not in the storage.** The log alone took them from 1,060 to 910 µs. Sorting in C instead of three heaps, and stopping early, gave the rest.
 - **A client that repeats a scan sends no heartbeat,** so a service never noticed that the scan's damage had closed its storage. A failed scan now starts a batch.
+- **Only bytes earned the credit to store pages.** A tester's 100,000 close reports each created a page with one row, so the log and the memory grew without bound. A new page now earns its fixed cost.
 - Reading the code found two more. A cache that was discarded during the retention could have made a page look exported, and a standby of a restored dump would have reported its foreign record of commits as damage.
 
 ## Not built

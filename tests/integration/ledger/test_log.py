@@ -314,6 +314,16 @@ async def test_only_a_replay_from_the_start_is_reported(database, start_service)
     assert await observe_replay() == {False}
 
 
+async def test_log_stays_short_if_every_operation_creates_a_page(tmp_path, start_service, monkeypatch):
+    monkeypatch.setattr(cache, "PAGE_COST_BYTES", 8192)
+    service = await start_log(start_service, database := Database(tmp_path, has_log=True))
+
+    for _ in range(100):
+        await service.commit(*(protocol.WithdrawReservation(build_reserve().receipt, "alice") for _ in range(20)))
+
+    assert await database.run_sql("SELECT count(*) < 20 FROM batches") == [(True,)]
+
+
 async def test_backup_in_progress_delays_the_switch_but_no_request(postgres_database, start_service):
     await raise_version(start_service(postgres_database))
     backup = await asyncpg.connect(postgres_database.dsn)

@@ -99,7 +99,7 @@ class PageCache:
         self.pages: dict[bytes, _Page] = {}
         self._dirty_pages: OrderedDict[bytes, _Page] = OrderedDict()
         self._clean_times: OrderedDict[bytes, float] = OrderedDict()
-        self._clean_row_count = self._log_bytes = self._max_stored_sequence = 0
+        self._clean_row_count = self._log_bytes = self._max_stored_sequence = self._new_page_count = 0
         self._flush_credit = 0.0
         self._invalidate_undo_logs()
 
@@ -163,8 +163,10 @@ class PageCache:
         return PreparedBatch(batch, changes, len(content), credit)
 
     def commit_batch(self, prepared: PreparedBatch) -> None:
+        self._new_page_count = 0
         self._apply_batch(LogHead(*prepared.changes.batch[:2]), prepared.batch, prepared.byte_count)
-        self._flush_credit = min(prepared.flush_credit, 0) + FLUSH_RATIO * (prepared.byte_count + BATCH_COST_BYTES)
+        credit = FLUSH_RATIO * (prepared.byte_count + BATCH_COST_BYTES) + self._new_page_count * PAGE_COST_BYTES
+        self._flush_credit = min(prepared.flush_credit, 0) + credit
 
     def evict_pages(self) -> None:
         """Call it only between transactions."""
@@ -220,6 +222,9 @@ class PageCache:
         page = self.pages[name]
         if page.stored_sequence >= sequence:
             return False
+        if not page.rows:
+            # A new page earns the fixed cost of storing it, or a stream of small pages would lengthen the log for ever.
+            self._new_page_count += 1
         self._unmark_clean(name)
         page.dirty_sequence, page.dirty_position = sequence, self._log_bytes
         self._dirty_pages[name] = page
