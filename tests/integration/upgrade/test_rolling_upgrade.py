@@ -19,7 +19,10 @@ import pytest
 import nobleflow
 from benchmarks.ledger_load import fetch_node_statuses
 from nobleflow.api.operations import ClusterStatus
+from nobleflow.ledger.node.server_config import LEDGER_USER
+from nobleflow.ledger.storage.postgres_log import HAS_LOG
 from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.ledger_scenarios import fetch_value
 from tests.support.integration.openai_clients import MESSAGES, read_journal_text
 from tests.support.integration.operations import DEPLOY_DIRECTORY
 from tests.support.integration.proxies import run_proxy
@@ -151,6 +154,31 @@ async def finalize_upgrade(cluster, expected_code=0):
     return await run_command("upgrade", "finalize", *options, expected_code=expected_code)
 
 
+async def close_key(probe):
+    """Return whether the report has closed the key, which takes a ledger operation of version 2.
+
+    The wallet has no credits, so a request with an open key is refused for that reason.
+    """
+    token, headers = (await probe.cluster.create_wallet(0)).api_key, {"Idempotency-Key": "key"}
+    report_headers = headers | {"Authorization": f"Bearer {token}", "Nobleflow-Attempt": "0"}
+
+    async def send_report():
+        async with probe.session.post(
+            f"{probe.cluster.router_urls[0]}/v1/streams/close", headers=report_headers
+        ) as reply:
+            assert reply.status in (204, 503)
+            return reply.status == 204
+
+    await wait_until(send_report, TIMEOUT_SECONDS, interval_seconds=0.2)
+    body = {"model": probe.cluster.model, "messages": MESSAGES, "max_tokens": 1}
+    response = await probe.send_request("POST", "/v1/streams", token=token, json=body, headers=headers)
+    return {409: True, 402: False}[response.status]
+
+
+async def has_ledger_log(node):
+    return await fetch_value(node, f"SELECT {HAS_LOG}", LEDGER_USER)
+
+
 def read_files(directory):
     return {path: (path.stat().st_mtime_ns, path.is_file() and path.read_bytes()) for path in directory.rglob("*")}
 
@@ -210,10 +238,13 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             await replace_releases(ledger_nodes[2:], CURRENT_SOURCE)
 
             assert not any(status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values())
+            assert not await close_key(probe) and not await has_ledger_log(ledger_nodes[0])
             await finalize_upgrade(cluster)
             await wait_until(have_ledger_nodes_left_patroni, TIMEOUT_SECONDS, interval_seconds=0.2)
             await wait_for_health(cluster)
             assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
+            assert await close_key(probe)
+            await wait_until(lambda: has_ledger_log(ledger_nodes[0]), TIMEOUT_SECONDS, interval_seconds=0.2)
             await load.wait_for_calls()
             await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)
         finally:
