@@ -23,6 +23,10 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [The cost of standbys](standby-cost.md) | What standbys cost other streams |
 | [The storm's tail](storm-tail.md) | Load sharing between pools, the loss alarm, bursts and long contexts |
+| [Retuned placement](placement-retuning.md) | New costs for the storm, and standbys for long contexts at all times |
+| [Mass loss](mass-loss.md) | Extra sequences, handoffs that wait for a better slot, and small pools |
+| [Workers' gaps](worker-gaps.md) | Avoiding workers with poor Wi-Fi, and why it gains little so far |
+| [The priority tier](priority-tier.md) | Its permission, its standby and its cost for other streams |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
 | [One owner for pauses and penalties](one-owner-for-pauses-and-penalties.md) | Where a pause is measured and a penalty decided, and how the behaviour was compared |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |

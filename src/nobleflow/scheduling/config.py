@@ -27,12 +27,12 @@ class SchedulingConfig(Struct, kw_only=True, frozen=True, forbid_unknown_fields=
     """Prefill a standby as soon as a worker is late by its own measured timing, or gives notice."""
     early_decode: bool = True
     """Let the replacement of a suspected worker generate before the fence, so that its tokens are ready."""
-    # In the model of game-release's storm (journal/standby-cost.md), where a calm day's answers take 14.7 s:
+    # In the model of game-release's storm at scale 0.25 (journal/placement-retuning.md):
     #
     #                   Stall p99   Mean duration   Dip in throughput   Discarded worker time
     #   never           1.24 s      14.8 s          None                None
-    #   during_losses   0.86 s      16.4 s          8 to 9%             9%, during the storm
-    #   always          0.81 s      16.3 s          None                10%, on calm days too
+    #   during_losses   0.81 s      17.0 s          19%                 10%, during the storm
+    #   always          0.74 s      16.9 s          None                12%, on calm days too
     #
     # Choose `always` if losses come in bursts without warning, and `never` if no prompt should reach a second volunteer
     # before its first one is late.

@@ -261,3 +261,20 @@ def test_short_silences_of_a_busy_worker_do_not_add_up_for_a_prompt_that_waits_f
         cluster.advance_time(1.5)
 
     assert not busy_client.is_finished and not all(client.is_finished for client in clients)
+
+
+@pytest.mark.parametrize(("prompt_count", "tokenizing_seconds"), [(1, 3.2), (10, 2)])
+def test_prompt_that_takes_long_to_tokenize_reaches_only_its_worker_and_a_standby(prompt_count, tokenizing_seconds):
+    cluster = SimulatedCluster().start(20)
+    receipts = []
+
+    def prepare_slowly(worker, job, prepare_job):
+        receipts.append(job.receipt)
+        worker.machine.call_later(tokenizing_seconds, prepare_job, job)
+
+    replace_long_preparations(cluster, prepare_slowly)
+    clients = [cluster.open_stream(prompt_length=LONG_PROMPT_LENGTH, answer_length=5) for _ in range(prompt_count)]
+    cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=120)
+
+    assert [client.end for client in clients] == [("stop", 5)] * prompt_count and not list_quarantined_ids(cluster)
+    assert max(map(receipts.count, receipts)) == 2

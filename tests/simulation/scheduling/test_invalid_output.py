@@ -104,9 +104,8 @@ def test_fenced_writer_stays_closed_when_it_is_enabled_again():
     assert not writer.row.is_open
 
 
-def create_small_context_cluster(worker_count):
-    """A standby that overstates its prompt never reports the end of its prefill, which would be a second fault."""
-    config = CoreConfig(models=(replace(SIMULATED_MODEL, context_tokens=4096),), warm_standbys="never")
+def create_small_context_cluster(worker_count, warm_standbys="never"):
+    config = CoreConfig(models=(replace(SIMULATED_MODEL, context_tokens=4096),), warm_standbys=warm_standbys)
     return SimulatedCluster(config=config).start(worker_count)
 
 
@@ -284,3 +283,39 @@ def test_many_workers_that_write_only_control_tokens_do_not_outvote_a_correct_on
         is_interrupted = client.end.reason == "no_replacement" and client.ended_at - requested_at > 10
         assert client.end == ("stop", answer_length) or (is_interrupted and not client.token_ids)
     assert sum(client.end.reason == "stop" for client in clients) >= min_complete_count
+
+
+@pytest.mark.parametrize("loses_primary", [False, True])
+@pytest.mark.parametrize("reported_token_count", [20, 4094])
+def test_warm_standby_that_misreports_a_long_prompt_does_not_change_the_answer(reported_token_count, loses_primary):
+    cluster = create_small_context_cluster(0, CoreConfig().warm_standbys)
+    primary = cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(1)
+    client = cluster.open_stream(
+        router=cluster.routers[0], answer_length=100, max_tokens=100, has_messages=True, prompt_length=3900
+    )
+    cluster.run_until(lambda: primary.agent.jobs)
+    liar = cluster.add_worker(router=cluster.routers[0])
+    liar.behavior = [Misreport(Accepted, "prompt_token_count", reported_token_count)]
+    cluster.run_until(lambda: liar.agent.jobs and len(client.token_ids) > 10)
+    cluster.add_worker(router=cluster.routers[0])
+    if loses_primary:
+        primary.drop()
+
+    earnings = settle_stream(cluster, client)
+
+    assert client.end == ("length", 100) and cluster.ledger.get_record(client.receipt).charged == 100
+    assert earnings.get(primary.worker_id, 0) == (0 if loses_primary else 100)
+
+
+def test_answer_ends_with_the_context_beside_a_warm_standby():
+    cluster = create_small_context_cluster(2, CoreConfig().warm_standbys)
+    for worker in cluster.workers:
+        worker.behavior = [Misreport(Accepted, "prompt_token_count", 4056)]
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=100, has_messages=True, prompt_length=2000)
+    cluster.run_until(lambda: client.token_ids)
+    writer = cluster.get_assigned_worker(client)
+
+    assert settle_stream(cluster, client) == {writer.worker_id: 40}
+    assert client.end == ("length", 40) and writer.worker_id not in list_quarantined_ids(cluster)
+    assert all(worker.list_jobs() for worker in cluster.workers)

@@ -1,0 +1,37 @@
+# The priority tier
+
+## Problem
+
+A standby for every stream makes all answers about 15% longer, but some users would choose one. `"service_tier": "priority"` was accepted and ignored.
+With a tenth of the streams asking, the aim was a p99 stall of 0.55 s in the storm and 0.9 s in the burst, and other answers at most 4% longer.
+
+## The permission
+
+| Option | Why or why not |
+|---|---|
+| A column of the wallet | It needs a migration, and the ledger's answer arrives after the first slot is sought. |
+| A claim in the API key | It could be withdrawn only by revoking the key, and earlier routers would reject such keys. |
+| **A reloadable setting, `priority_wallet_ids`** | It is granted and withdrawn within seconds, and `status` shows routers that differ. It suits hundreds of wallets, or all, and not a million. |
+
+The stream's journal stores the tier that it got, so every router reports the same one. It is not part of the request's hash: a repeat after a withdrawal must still match.
+As in OpenAI's APIs, a response has the field only if its request had, so other streams' chunks do not grow. Release 0.5.0 ignores the field, and serves the default tier.
+
+## The policy
+
+The standby starts with the first worker's prefill, ignores thresholds and pacing, and is evicted last. It weighs the round trip ten times as much, and is topped up every second.
+The fence comes after 0.45 s, because a silent worker's stall cannot be shorter than the fence. That costs a volunteer with a short outage the pay of such a stream more often, which was not measured.
+In a burst, a priority handoff keeps the calm day's target and asks the neighbors, which with the tuning took its p99 from 1.26 to about 0.8 s.
+
+Keeping new streams' prefills off the standby's worker gained 0.016 s in the storm, and was left out.
+
+## The result, in the model only
+
+`python -m tests.simulation.fleet.model priority-streams --scale 1 --pools 64 --duration 280 --seeds 51 52 53`, against two of those seeds of `game-release`:
+
+| | Storm p99, s | Burst p99, s | Mean duration, s | First token p99, s | Discarded, % |
+|---|---|---|---|---|---|
+| Priority streams | 0.554 | 0.94 | | | |
+| The others | 0.855 | 1.48 | 16.89 | 2.66 | 8.1 |
+| Without the tier | 0.789 | 1.48 | 16.73 | 2.31 | 7.2 |
+
+Both aims for the stall are just missed. On a calm day the other answers took 3.6% longer, on the tuning seeds. **In a storm the others' p99 rises by 0.07 s,** because priority standbys take slots from theirs.
