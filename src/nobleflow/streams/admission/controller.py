@@ -43,7 +43,10 @@ _BLOCKED_RETRY_DELAY_SECONDS = 8
 """Enough for a half-open earlier attempt to be detected and cancelled, which releases its reservation."""
 
 _LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
-    "idempotency_conflict": ("idempotency_conflict", "the Idempotency-Key was used for a different request"),
+    "idempotency_conflict": (
+        "idempotency_conflict",
+        "the Idempotency-Key was used for a different request, or closed by a final close report",
+    ),
     "insufficient_balance": ("insufficient_balance", "the wallet's available balance is less than max_tokens"),
     "concurrency_limit": ("concurrency_limit", "the wallet has reached its limit of open streams"),
     "unauthorized": ("unauthorized", "the API key is revoked or its wallet does not exist"),
