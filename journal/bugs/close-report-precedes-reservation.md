@@ -1,6 +1,6 @@
 # A close report that preceded its reservation was dropped
 
-Found by an independent tester (a model), with callers that abort at once behind a proxy.
+Found by an independent test (run by a model), with callers that abort at once behind a proxy.
 
 **How it showed.** 20 of 2,250 aborted calls under load were charged 150 tokens and got no refund, although each had sent its final
 report (`POST /v1/streams/close` with `Nobleflow-Attempt`) and received 204.
@@ -20,7 +20,7 @@ The operation needs cluster version 2. At version 1 the report is dropped as bef
 the simulator showed in 1 of 130 seeds. A repeated report had the same fault, so it now asks the ledger whether the receipt exists.
 
 The marker's receipt was at first the time and a hash, so each marker got a page of the log to itself, and pages were stored more slowly than they appeared. After
-100,000 reports the tester measured 131 MB more memory and a restart of 6.8 s. The markers of one second now share a page.
+100,000 reports the service needed 131 MB more memory and 6.8 s to restart. The markers of one second now share a page.
 
 **Rejected options.**
 
@@ -30,4 +30,5 @@ The marker's receipt was at first the time and a hash, so each marker got a page
 
 **Tests.** `test_request_that_races_its_final_report_pays_nothing` in the simulator, `test_closed_key_*` on every storage, and four mutants.
 
-**Cost.** One ledger row for each final report. Ordinary requests do no more work. Reports have no rate limit, so a wallet without credits can write such rows.
+**Cost.** One ledger row for each final report. Ordinary requests do no more work. Reports have no rate limit, so a wallet without credits can write such rows
+([closes-7](closes-7-reports-have-no-rate-limit.md)).
