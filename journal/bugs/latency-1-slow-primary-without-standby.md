@@ -6,7 +6,7 @@ The rest of this entry describes version 1.
 
 ## Found by
 
-latency-1, the fixer of storage-5 (a model), from the source. An independent tester of the ledger's standbys (a model)
+latency-1, the fixer of storage-5 (a model), from the source. An independent test of the ledger's standbys (run by a model)
 reproduced it on real processes.
 
 ## How it showed

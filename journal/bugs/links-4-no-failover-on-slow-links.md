@@ -4,7 +4,7 @@ Status: fixed from cluster version 2 on, by [the election](../ledger-failover-el
 `test_primary_that_commits_nothing_is_replaced_although_all_links_are_slow`, on real nodes, in `tests/integration/test_ledger_node_availability.py`.
 The rest of this entry describes version 1.
 
-**Found by** an independent tester of the fixes to the ledger nodes (a model).
+**Found by** an independent test of the fixes to the ledger nodes (run by a model).
 
 **How it showed.** All links had a round trip of 340 ms, and the primary lost the routers. The ledger stopped, in one run. At 250 ms it
 recovered in 19 s.

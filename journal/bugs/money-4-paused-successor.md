@@ -4,7 +4,7 @@ Status: fixed from cluster version 2 on, by [the election](../ledger-failover-el
 `test_two_nodes_continue_while_the_successor_is_paused_at_its_promotion`, on real nodes, in `tests/integration/test_ledger_node_availability.py`.
 The rest of this entry describes version 1.
 
-**Found by** an independent tester of the ledger (a model).
+**Found by** an independent test of the ledger (run by a model).
 
 **How it showed.** The primary was paused, then its successor within 0.5 s of its promotion, and the first was resumed. Nothing
 committed until the successor returned, in 2 of 2 runs and in 1 of 16 random double faults. Nothing was lost.
