@@ -374,6 +374,10 @@ class Handoff:
             self._pool_size.record_count(self._context.directory.count_workers(candidates.pool_key), now)
         decodes_early = self._decodes_early(rule, now)
         self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
+        if self._awaits_prompt_count(now):
+            for job in candidates.jobs:
+                if job.is_accepted:  # It waits for the leader.
+                    job.postpone_deadlines(now)
         candidates.check_jobs(now, decodes_early=decodes_early)
         if not self._awaits_prompt_count(now) and (successor := self._select_successor(rule.promotion, now)):
             return self._promote_candidate(successor, state, now)
@@ -590,7 +594,7 @@ class Handoff:
             or any(report.prompt_token_count >= token_count for report in reports)
             or (
                 candidates.is_search_exhausted(now)
-                and not candidates.list_responsive_jobs(now)
+                and not (candidates.jobs if self._may_count_arrive(now) else candidates.list_responsive_jobs(now))
                 and token_count <= len(stream.request.generation_request) + stream.next_offset
             )
         )
@@ -602,8 +606,10 @@ class Handoff:
             return False
         if sum(job.is_accepted for job in candidates.jobs) >= _REFUTING_WORKER_COUNT:
             return False
-        may_answer = now < primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
-        return may_answer or not candidates.is_search_exhausted(now)
+        return self._may_count_arrive(now) or not candidates.is_search_exhausted(now)
+
+    def _may_count_arrive(self, now: float) -> bool:
+        return self._primary is not None and now < self._primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
 
     def _get_search_stage(self, now: float) -> SearchStage:
         if not self._candidates.is_search_exhausted(now):
