@@ -65,6 +65,24 @@ a ballot needs two nodes that have left, and the third can neither commit nor ke
 elected timeline outranks any of Patroni's, whatever its number. A disk of version 1 that returns later cannot pass the startup barrier, which
 needs both peers.
 
+## Results
+
+[The manual](../docs/ledger-failover.md#measurements) has the gaps, which were measured after the ledger's log had become the default. Patroni's gaps were not measured again. The figures
+that this work started from are 0.4 to 1.6 s for a standby and 1.1 to 2.3 s for the primary.
+
+| Measurement, on three cores of a busy machine | Result |
+|---|---|
+| Paused primary with the tables instead of the log, at 8,000 operations/s, which saturated the cores | 1.12, 1.32 and 1.42 s. A paused standby gave 0.38 to 0.60 s. |
+| The same at 4,000 operations/s | 0.73, 0.92 and 0.95 s |
+| One such failover: detection, detaching, promotion, the standby's connection | 0.46, 0.03, 0.09 and 0.14 s. The rest was the first batch. |
+| Three idle nodes, once each, before the log | 0.12 cores against 0.33 with 0.5.0. The supervisors use 0.066 of that. |
+| A new cluster's start, once each | 8.7 against 16.3 s |
+| 45 busy processes on the same three cores, twice for 60 s | No failover |
+| The change from Patroni, while other tests ran on the same cores | 4.9 s without a commit, most of it in starting PostgreSQL twice |
+
+The cost: a primary that is silent for 0.45 s is replaced and usually cloned, where 0.5.0 waited for 1 s. Smaller WAL segments would save about 0.15 s of a failover, by calculation.
+We did not try them, because `pg_upgrade` needs equal sizes and existing ledgers have 16 MB.
+
 ## The model
 
 `tests/model/ledger_election` runs the product's `advance_voter` on three nodes, with delayed, queued and cut heartbeats, restarts with any earlier
