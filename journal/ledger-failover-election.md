@@ -115,5 +115,5 @@ needed it. A standby now connects only to a primary (`target_session_attrs`), an
 - **A hung service died of SIGHUP at a handover.** PostgreSQL was the only process whose parent is in another group of the session, so its exit orphaned
   the node's process group, and the kernel signals such a group if a member is stopped. etcd had hidden that. An idle process now takes its place.
 - **A handover waited for the slower standby,** 8.5 s on slow links, because a clean shutdown does. The election now starts when either has the last WAL.
-- **A primary whose heartbeats passed but whose WAL did not was never replaced,** as an independent tester found with a firewall and with a small MTU. We had excused
+- **A primary whose heartbeats passed but whose WAL did not was never replaced,** as an independent test showed with a firewall and with a small MTU. We had excused
   every stall while a standby was catching up. Now only its progress excuses one. A standby is also cloned only while it can query the primary.
