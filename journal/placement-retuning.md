@@ -66,6 +66,10 @@ The pooled p99 is 2.60 s, of only 380 streams. Both second runs were invalid, be
 
 **`game-release` has no figure from real processes.** That second cluster ran it, and all five runs reached our time limit during their final reads. [The runs at the peak](peak-on-16-routers.md) were invalid.
 
+**The only run of the production code shows the cost, and no gain.** `python -m tests.simulation.fleet storm:game-release --scale 0.03 --routers 3 --duration 100 --seeds 81` has eight times the rate of losses,
+three pools and about 335 affected streams. Its p99 was 0.95 s before and 0.94 s after, the mean of its worst 3% was 0.95 s in both, and answers took 16.3 and 17.2 s. That is too few streams to refute the model, but
+the model's 0.79 s remains unconfirmed.
+
 ## Was 1.09 s a regression?
 
 One run at scale 0.15 had measured 1.09 s. The model gives the old policy 0.91 s with 15 pools at that scale, against 0.87 s at the peak, because the alarm is later. Such a run has about five streams
