@@ -33,8 +33,8 @@ became quicker in each, so only the values of one round compare. All runs of thi
 | **A tick of 50 ms and alternating reads** | 17.8, 15.5, 13.4 | 19.1, 16.9, 14.8 | 135, 119, 116 | 1,163, 1,097, 1,088 | 254, 251, 251 |
 | [Send windows](send-windows.md) | 17.3, 15.1, 12.8 | 15.0, 13.1, 11.2 | 132, 117, 115 | 1,150, 1,080, 1,093 | 254, 251, 250 |
 
-**Alternating reads save 10 to 12%, and the first token is 26 to 38 ms earlier.** With everything, a token costs 0.82, 0.78 and 0.81 of what it did in 0.4.0, against a target of 0.7. Eight routers, which that
-target names, were not measured for this entry. A first pair on a busy machine had shown 21%, but its baseline ran under `perf`.
+**Alternating reads save 10 to 12%, and the first token is 26 to 38 ms earlier.** With everything, a token costs 0.82, 0.78 and 0.81 of what it did in 0.4.0, against a target of 0.7.
+A first pair on a busy machine had shown 21%, but its baseline ran under `perf`.
 
 A plain tick of 100 ms ran a minute later in the last two rounds. It cost the same as alternating reads without windows, 15.3 and 13.2 µs, with a p99 of 152 and 131 ms, a first token 100 to 125 ms later,
 and an unaffected stall of 0.30 s. So halving the number of ticks gains little, and the option with a light second tick was not built.
@@ -47,6 +47,20 @@ and an unaffected stall of 0.30 s. So halving the number of ticks gains little, 
 | f7e4154d, with alternating reads | 24.9 | 149 | 0.52 / 1.03 |
 | c10451f2, which also has other changes to handoffs | 22.8 | 140 | 0.51 / 0.98 |
 
+## Eight routers
+The target's own comparison: the unchanged `evening-peak` on eight routers at 37,500 tokens/s each, measured from 35 to 60 s. Commits d00e550f and e4e7ab18 ran side by side with Python 3.11 and TLS, each on 16 cores of
+one machine, and swapped cores in each round. Each cell has d00e550f first.
+
+| Seed | Server µs per token | Ratio | Added latency p99, ms | First token p50, s | Unaffected stall p50; p99, s | Load generator, µs |
+|---|---|---|---|---|---|---|
+| 7001, both invalid | 20.7, 23.5 | 0.88 | 675, 846 | 1.92, 2.03 | 0.41, 0.46; 0.73, 0.96 | 16.7, 15.3 |
+| 7002 | 13.5, 17.2 | **0.79** | 117, 92 | 1.12, 1.16 | 0.150, 0.110; 0.253, 0.256 | 10.1, 14.1 |
+| 7003 | 14.2, 18.8 | **0.75** | 118, 95 | 1.11, 1.13 | 0.150, 0.095; 0.252, 0.257 | 10.6, 15.1 |
+
+**The target of 0.7 is missed.** In the first round the machine's CPUs waited 1,112 s for their host, and both releases broke the rule against silence at least 20 times, and no other. The valid rounds had no violation.
+
+**The median stall of unaffected streams rose by 40 to 55 ms,** while its p99 stayed. A stream's gaps are now 100 ms, and probably one late frame in a whole answer makes the longest 150.
+
 ## Near saturation
 The same rounds at 70,000 tokens/s for each router. Each cell has the core's use and the added latency's p99.
 
@@ -56,7 +70,7 @@ The same rounds at 70,000 tokens/s for each router. Each cell has the core's use
 | Only the long tick | 93%, 5,876 ms, half the tokens, **21 violations** | 90%, 322 ms | 80%, 186 ms |
 | Neither | 92%, 676 ms, 16% refused | 96%, 565 ms, invalid | 82%, 163 ms |
 
-- **The collapse is unexplained,** and the kind of its violations was not recorded. The host withheld much of the machine's time in that round. We had meant to drop the hold, and kept it because of that run.
+- **The collapse is unexplained,** and the kind of its violations was not recorded. A report lists at most 20 for each rule, so they broke at least two rules. The host withheld much of the machine's time in that round. We had meant to drop the hold, and kept it because of that run.
 - **The long tick saves only about 8%** on top of alternating reads. It ended below 66%, so in the third round it was on for nearly half of the time, although the usual tick fitted. For such a process it now ends
   below 76%. That change was not timed.
 - **The budget of 125 ms holds only up to about 60% of a core.** A shorter interval would not help a busier process, which needs the CPU that the interval saves. [The peak's runs](peak-on-16-routers.md) agree.
