@@ -33,6 +33,7 @@ import psutil
 
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.ledger.node.binaries import find_postgres_directory
+from nobleflow.ledger.node.postgres_settings import REPLICATION_PARAMETERS
 from nobleflow.ledger.state import PARTITION_SECONDS
 from nobleflow.ledger.storage.postgres_mirror import repeat_in_mirror
 from nobleflow.localcluster import PortAllocator
@@ -63,6 +64,9 @@ PEAK_RECEIPTS_PER_SECOND = 4000
 LOAD_PROCESS_COUNT = 4
 MODEL, KEY_ID = "llama-3.1-8b-instruct", "key-0123456789abcdef"
 HANDOFF_SHARE = 0.05
+STANDBY_TIMEOUT_SECONDS = 120
+PRIMARY_PARAMETERS = {"wal_keep_size": REPLICATION_PARAMETERS["wal_keep_size"]}
+"""Otherwise the checkpoint of a standby's base backup can remove WAL that the previous standby has not received."""
 
 PRELOAD_RECEIPTS = f"""
     INSERT INTO receipts
@@ -210,9 +214,11 @@ async def require_standbys(dsn: str, standby_count: int) -> None:
     names = f"FIRST {standby_count} (*)" if standby_count else ""
     await connection.execute(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
     await connection.execute("SELECT pg_reload_conf()")
-    while (
-        await connection.fetchval("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'") < standby_count
-    ):
+    deadline = time.monotonic() + STANDBY_TIMEOUT_SECONDS
+    sql = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'"
+    while (synchronous_count := await connection.fetchval(sql)) < standby_count:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{synchronous_count=} is below {standby_count=} after {STANDBY_TIMEOUT_SECONDS} s")
         await asyncio.sleep(0.1)
     await connection.close()
 
@@ -315,7 +321,9 @@ async def print_disk_usage(dsn: str, receipt_count: int) -> None:
 async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     directory = arguments.directory.resolve()
     ports = stack.enter_context(contextlib.closing(PortAllocator()))
-    dsn = stack.enter_context(run_standalone_postgres(directory / "primary", ports.allocate_ports(1)))
+    dsn = stack.enter_context(
+        run_standalone_postgres(directory / "primary", ports.allocate_ports(1), PRIMARY_PARAMETERS)
+    )
     await require_standbys(dsn, 0)
     link_options = LinkOptions(LEDGER_SERVICE, generate_secrets())
     write_secrets(secrets_file := directory / "secrets.json", link_options.secrets)

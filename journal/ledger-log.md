@@ -52,7 +52,7 @@ The runs on the first stored 1.5 bytes of pages for each byte of the log instead
 | WAL, MB/s | 17.6 | 4.5 | 19.3 |
 | Completed of 30,000 offered | 9,479 | 19,808 | 15,222 |
 
-Three runs of each were planned. **The first run of the other group, one of the log, had not ended after 640 s, and its output was lost, so the cause is unknown.** Four smaller repeats on the second machine ended with balanced audits.
+Three runs of each were planned. The first run of the other group, one of the log, had not ended after 640 s, and its output was lost. The likely cause is [a race in the benchmark](#the-run-that-did-not-end). Four smaller repeats on the second machine ended with balanced audits.
 Another run of the log completed 15,995 of 24,000 without standbys. On the second machine, without standbys, the log took 1.0 cores at the peak and the tables 2.0, at a p99 of 162 and 177 ms.
 
 `python -m benchmarks.ledger_batches DIR` on the first machine gives SQLite's CPU time for each operation in µs, in three alternating runs:
@@ -89,6 +89,24 @@ answered without that batch or page. A stored page holds hundreds of wallets or 
 
 Of eight defects that we put into the log's code, the first tests found five. The other three now fail a test too.
 
+## The run that did not end
+The benchmark's primary had neither a replication slot nor `wal_keep_size`. The base backup of the second standby switches the WAL segment and runs a checkpoint, which removes the segment that the first standby
+is about to stream. That standby then never becomes synchronous, and `require_standbys` waited for it without a timeout. The race does not depend on the log. A ledger node keeps 4 GB of WAL, and clones a standby that is further behind.
+The benchmark now keeps as much, and the wait fails after 120 s. **The lost output cannot confirm that this was the cause.**
+
+All these runs were on the second machine. The full runs used the command above with `--log`, two at a time, each on four cores of which they shared one.
+
+| Experiment | Result |
+|---|---|
+| Two full runs, before the fix | Both ended with balanced audits, after 249 and 250 s. In one, the first standby logged `requested WAL segment ... has already been removed` 45 ms after it began to stream, and recovered because it already had that segment's last record. |
+| 39 set-ups of two standbys with a nearly empty database, before the fix | None hung. |
+| 1,000 wallets, the first standby's WAL receiver stopped for 2 s, and one commit between the base backups | Before the fix, the standby repeated that error until we killed the run after 73 s. With the fix, the run ended with a balanced audit. |
+| Two full runs, after the fix | Both ended with balanced audits, after 298 and 300 s. |
+| SIGTERM to the services of a primary and of a standby under load, 42 times, in half of them while commits waited for a missing standby | All exited within 0.26 s. |
+
+Saturation did not hang either. The four full runs completed 8,600 to 9,700 of the 30,000 operations/s offered, and answered the backlog with a worst latency of 61 to 74 s.
+At 8,000 operations/s, the first pair had a p99 of 149 and 159 ms, and the second of 2.5 and 2.9 s while the SIGTERM test shared a core with it. The cost of `wal_keep_size` by itself was not measured.
+
 ## What it deletes
 Nothing yet, because services of 0.5.0 need the tables until the cluster version is 2. The log adds 1,400 lines. Once no supported release writes to the tables, the writer processes, the shards, the SQL that writes wallets and
 earnings, and the SQL of the audit and of the self-dealing report can go, about 500 lines. The hourly tables and their merging, 200 more, can go once old receipts are imported too. So the log is more code than the tables were.
@@ -100,7 +118,7 @@ earnings, and the SQL of the audit and of the self-dealing report can go, about 
 - **A scan that only yielded to the event loop** ran a step between any two of a transaction. An audit at 16,000 operations/s made the service fall behind for minutes. Now a scan also waits for the running transaction.
 - **Identical retries were slow in the rules, not in the storage.** The log alone took them from 1,060 to 910 µs. Sorting in C instead of three heaps, and stopping early, gave the rest.
 - **A client that repeats a scan sends no heartbeat,** so a service never noticed that the scan's damage had closed its storage. A failed scan now starts a batch.
-- **Only bytes earned the credit to store pages.** A tester's 100,000 close reports each created a page with one row, so the log and the memory grew without bound. A new page now earns its fixed cost.
+- **Only bytes earned the credit to store pages.** In an independent test, 100,000 close reports each created a page with one row, so the log and the memory grew without bound. A new page now earns its fixed cost.
 - Reading the code found two more. A cache that was discarded during the retention could have made a page look exported, and a standby of a restored dump would have reported its foreign record of commits as damage.
 
 ## Not built
