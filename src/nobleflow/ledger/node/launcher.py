@@ -51,6 +51,9 @@ class Launcher:
         self._environment["GOMAXPROCS"] = "1"  # With more threads, a nearly idle etcd mostly spins in Go's scheduler.
         if "PYTHONPATH" in os.environ:
             self._environment["PYTHONPATH"] = os.environ["PYTHONPATH"]
+        if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+            # As under nohup. A starting subreaper would inherit that and miss its SIGHUP, but exec resets a handler.
+            signal.signal(signal.SIGHUP, lambda *_: None)
 
     @contextlib.asynccontextmanager
     async def start_server(self, arguments: Command, *, uses_pipes: bool = False) -> AsyncIterator[Process]:
