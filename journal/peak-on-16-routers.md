@@ -77,4 +77,5 @@ clients of the starved machine. Every process had links to all 60 remote ones. W
 2. Measure the stolen time under load before a run, and replace those machines first. Give the ledger's machines four cores.
 3. Send fewer packets between machines: on spare connections, and between processes that share no segment.
 4. Find out, on one machine, why a starved router with lossy workers lengthens other routers' stalls.
-5. Run 1 quarantined 2,125 workers for `no_progress`, against 45 in run 2. Its hung workers, about 190, do not explain that.
+5. Run 1 quarantined 2,125 workers for `no_progress`, against 45 in run 2. Its hung workers, about 190, do not explain that. About 85% of those fell within 30 s.
+   Two suspects are untested: `record_missed_steps` has no limit on the share of unusable workers, and [a late `StopJob`](bugs/disputed-prompt-cuts-the-answer.md#a-lead-that-remains).

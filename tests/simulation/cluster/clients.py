@@ -1,6 +1,7 @@
 """Clients that follow the documented retry rules, and keep every response for the checker."""
 
 from itertools import pairwise
+from math import inf
 
 from tests.simulation.cluster.responses import RESPONSE_CLASSES, NativeResponse
 
@@ -22,8 +23,9 @@ class Client:
         self.token_ids = []
         self.texts = []
         self.token_times = []
-        self.end = self.error = self.accepted_at = self.ended_at = None
-        self.is_connected = self.has_cancelled = self.has_reported_close = self.has_ended_call = False
+        self.end = self.error = self.accepted_at = self.ended_at = self.failed_at = None
+        self.is_connected = self.has_cancelled = self.has_reported_close = False
+        self.final_report_at = inf
         self._cursor = -1
 
     @property
@@ -75,7 +77,8 @@ class Client:
     def report_close(self, *, ends_call, router=None):
         """Claim that no receipt has arrived, whether or not that is true. Return the report's response."""
         self.has_reported_close = True
-        self.has_ended_call |= ends_call
+        if ends_call:
+            self.final_report_at = min(self.final_report_at, self.cluster.events.now)
         headers = {"Idempotency-Key": self.request.idempotency_key} | ({"Nobleflow-Attempt": 0} if ends_call else {})
         data = self.request.encode_http("POST", "/v1/streams/close", headers)
         return NativeResponse(self._select_process(router), data, handle_update=lambda _: None)
@@ -98,7 +101,7 @@ class Client:
             self.end, self.ended_at = response.end, now
             response.close()
         elif response.error and response.error.code != "unavailable":
-            self.error = response.error
+            self.error, self.failed_at = response.error, now
         elif not response.is_open:
             self._retry_later()
 
