@@ -6,7 +6,7 @@ No request waits for this: a retry that gets as far as a reservation is recorded
 import logging
 from collections import deque
 
-from nobleflow.protocol.ledger import CountResult, LedgerPort, RecordRetry
+from nobleflow.protocol.ledger import CountResult, RecordRetry, WalletLedger
 
 MAX_QUEUED_RETRIES = 16384
 """Bounds the memory of a process while the ledger is unavailable or overloaded."""
@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 
 class RetryRecorder:
-    def __init__(self, ledger: LedgerPort) -> None:
+    def __init__(self, ledger: WalletLedger) -> None:
         self._ledger = ledger
         self._queue: deque[RecordRetry] = deque()
         self._in_flight_count = 0

@@ -19,7 +19,7 @@ REFUSAL_TIMEOUT_SECONDS = 10.0
 """A copy that the ledger has refused for this long delays neither readiness nor a drain."""
 
 GenerationRecorder = Callable[[RecordGeneration, Callable[[SegmentRecord], None]], None]
-"""As `LedgerPort.record_generation`."""
+"""As `ClusterMetadata.record_generation`."""
 
 
 class LedgerConfirmation:

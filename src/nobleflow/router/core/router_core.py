@@ -189,6 +189,7 @@ class RouterCore:
             clock,
             outbox,
             ledger,
+            ledger,
             cluster_version,
             self._handoffs,
             self.metrics,

@@ -13,7 +13,7 @@ from math import inf
 from typing import NamedTuple
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.ledger import GetWallets, LedgerPort, RecordRetry, ReserveStatus, WalletInfo, WalletList
+from nobleflow.protocol.ledger import GetWallets, RecordRetry, ReserveStatus, WalletInfo, WalletLedger, WalletList
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.timeouts import MAX_RELEASE_WAIT_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
@@ -36,7 +36,7 @@ class _Check(NamedTuple):
 
 
 class WalletPrecheck:
-    def __init__(self, ledger: LedgerPort, clock: Clock) -> None:
+    def __init__(self, ledger: WalletLedger, clock: Clock) -> None:
         self._ledger = ledger
         self._clock = clock
         self.refused_wallet_ids: ExpiringSet[str] = ExpiringSet(_REFUSAL_MEMORY_SECONDS)

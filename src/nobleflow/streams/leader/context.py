@@ -9,7 +9,7 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.ledger import ClusterMetadata, WalletLedger
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.scheduling.handoff import HandoffContext
@@ -52,7 +52,8 @@ class LeaderContext:
     config: StreamConfig
     clock: Clock
     outbox: Outbox
-    ledger: LedgerPort
+    ledger: WalletLedger
+    metadata: ClusterMetadata
     cluster_version: ClusterVersion
     handoffs: HandoffContext
     metrics: StreamMetrics

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import islice
 
-from nobleflow.protocol.ledger import MAX_BULK_ITEMS, DeletedReceipts, FindDeletions, LedgerPort
+from nobleflow.protocol.ledger import MAX_BULK_ITEMS, ClusterMetadata, DeletedReceipts, FindDeletions
 
 MAX_PENDING_LOOKUPS = 4
 
@@ -15,8 +15,8 @@ _Read = tuple[str, Callable[[bool], None]]
 class DeletionLookups:
     """A read never joins a lookup that has been submitted, because a deletion may have succeeded between the two."""
 
-    def __init__(self, ledger: LedgerPort) -> None:
-        self._ledger = ledger
+    def __init__(self, metadata: ClusterMetadata) -> None:
+        self._metadata = metadata
         self._queued_reads: dict[int, _Read] = {}
         self._pending_count = 0
 
@@ -34,7 +34,7 @@ class DeletionLookups:
             self._pending_count += 1
             reads = [self._queued_reads.pop(key) for key in list(islice(self._queued_reads, MAX_BULK_ITEMS))]
             operation = FindDeletions(sorted({receipt for receipt, _ in reads}))
-            self._ledger.find_deletions(operation, partial(self._receive_result, reads))
+            self._metadata.find_deletions(operation, partial(self._receive_result, reads))
 
     def _receive_result(self, reads: list[_Read], result: DeletedReceipts | None) -> None:
         self._pending_count -= 1

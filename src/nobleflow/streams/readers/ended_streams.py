@@ -84,7 +84,7 @@ class EndedStreams:
                 self._context.outbox.send(asker_id, build_not_found(waiting_request))
 
         if key not in self._deletion_requests:
-            self._context.ledger.record_deletion(RecordDeletion(*key), confirm_deletion)
+            self._context.metadata.record_deletion(RecordDeletion(*key), confirm_deletion)
         self._deletion_requests.setdefault(key, {})[process_id, _get_request_id(request)] = request
 
     def _is_serving(self, key: StreamKey) -> bool:

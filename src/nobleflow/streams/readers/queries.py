@@ -14,7 +14,7 @@ from random import Random
 from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.ledger import ClusterMetadata
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.timeouts import LEDGER_WAIT_SECONDS, SEARCH_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS
 from nobleflow.streams.messages import NOT_FOUND_MESSAGE, Query, QueryResult
@@ -42,10 +42,10 @@ class _PendingQuery:
 
 
 class QueryTable:
-    def __init__(self, context: ReaderContext, ledger: LedgerPort, random: Random) -> None:
+    def __init__(self, context: ReaderContext, metadata: ClusterMetadata, random: Random) -> None:
         self._context = context
         self._outbox = context.outbox
-        self._lookups = DeletionLookups(ledger)
+        self._lookups = DeletionLookups(metadata)
         self._queries: dict[int, _PendingQuery] = {}
         # A random start keeps ids apart across processes and boots, so a late message never reaches another query.
         self.request_ids = count(-1 - random.getrandbits(62), -1)

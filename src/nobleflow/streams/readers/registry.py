@@ -12,7 +12,7 @@ from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
-from nobleflow.protocol.ledger import LedgerPort
+from nobleflow.protocol.ledger import ClusterMetadata
 from nobleflow.protocol.timeouts import KEEPALIVE_CHECK_SECONDS, START_TIMEOUT_SECONDS
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
@@ -40,7 +40,7 @@ class ReaderRegistry:
         clock: Clock,
         outbox: Outbox,
         reachability: Reachability,
-        ledger: LedgerPort,
+        metadata: ClusterMetadata,
         random: Random,
         boot_id: int,
         request_replay: Callable[[float], None],
@@ -63,7 +63,7 @@ class ReaderRegistry:
             {},
         )
         self.shares = self._context.shares
-        self.queries = QueryTable(self._context, ledger, random)
+        self.queries = QueryTable(self._context, metadata, random)
         self._next_silence_check_at = 0.0
         self._cut_link_ids: set[ProcessId] = set()
 

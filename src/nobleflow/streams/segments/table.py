@@ -380,10 +380,10 @@ class SegmentTable:
         return self.context.vocabularies.count_missing_vocabularies()
 
     def fetch_deletions(self, segment_id: SegmentId, callback: Callable[[list[int]], None]) -> None:
-        self.context.ledger.list_deletions(ListDeletions(segment_id), lambda result: callback(result.stream_indexes))
+        self.context.metadata.list_deletions(ListDeletions(segment_id), lambda result: callback(result.stream_indexes))
 
     def record_deletion(self, segment_id: SegmentId, item_index: int) -> None:
-        self.context.ledger.record_deletion(RecordDeletion(segment_id, item_index), lambda _: None)
+        self.context.metadata.record_deletion(RecordDeletion(segment_id, item_index), lambda _: None)
 
     def start_leading(self, segment_id: SegmentId, leaderless_seconds: float) -> None:
         segment = self.get_segment(segment_id)
