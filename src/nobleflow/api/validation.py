@@ -15,13 +15,14 @@ from nobleflow.dataplane.prompts import pack_token_ids
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import (
-    JSON_OBJECT,
+    GRAMMAR,
     MAX_ANSWER_TOKENS,
     ChatMessage,
     GenerationRequest,
     ModelConfig,
     TokenId,
 )
+from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from nobleflow.protocol.ledger import FindIdempotencyKey
 from nobleflow.protocol.sampling import Probability, TopK
 from nobleflow.protocol.streams import NewStream
@@ -126,7 +127,7 @@ class ParsedRequest:
             presence_penalty=options.presence_penalty,
             min_p=options.min_p,
             repetition_penalty=options.repetition_penalty,
-            output_format=JSON_OBJECT if is_json else None,
+            grammar=JSON_OBJECT_GRAMMAR if is_json else None,
         )
         encoded_request = _encode_msgpack(self._generation_request)
         stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
@@ -150,7 +151,7 @@ class ParsedRequest:
             idempotency_key=idempotency_key,
             request_hash=request_hash,
             attributes=attributes,
-            required_capability=JSON_OBJECT if is_json else "",
+            required_capability=GRAMMAR if is_json else "",
         )
         """Until `apply_model`, it can only rejoin a stream."""
 
@@ -161,11 +162,13 @@ class ParsedRequest:
 
     def apply_model(self, model: ModelConfig) -> None:
         """Set the token limits and the sampling defaults, or raise RequestError if the request does not fit `model`."""
-        if self._generation_request.output_format and model.reasoning and model.reasoning.is_open:
+        if self._generation_request.grammar and model.reasoning and model.reasoning.is_open:
             message = (
                 f"json_object is not supported, because every answer of model={model.name!r} begins with reasoning"
             )
             raise RequestError("invalid", message, "model")
+        if any(message.tool_calls or message.role == "tool" for message in self._generation_request.messages or ()):
+            raise RequestError("invalid", f"model={model.name!r} does not support tool messages", "messages")
         min_token_count, estimate = _count_prompt_tokens(self._generation_request.messages, self._token_id_count)
         self.new_stream.max_tokens = _choose_max_tokens(model, min_token_count, self._max_tokens)
         self.new_stream.prompt_token_estimate = min(estimate, model.context_tokens)

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct, structs
 
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.sampling import REQUEST_SAMPLING_FIELDS, SamplerOptions, SamplingDefaults
+from nobleflow.protocol.tools import ToolCall, ToolFormat
 
 MAX_ANSWER_TOKENS = 131_072
 PREFILL_DOUBLING_TOKENS = 10_000
@@ -15,8 +16,9 @@ PREFILL_DOUBLING_TOKENS = 10_000
 
 FinishReason = Literal["stop", "length"]
 
-JSON_OBJECT: Final = "json_object"
-CAPABILITIES = (JSON_OBJECT,)
+GRAMMAR: Final = "grammar"
+"""The capability for a request's `grammar`, `tools` and tool messages."""
+CAPABILITIES = (GRAMMAR,)
 """What a worker may declare, and a request may need. A request needs at most one, so a later one may imply others."""
 CAPABILITIES_CLUSTER_VERSION = 2
 """An earlier leader would give the stream to any worker."""
@@ -26,9 +28,13 @@ TokenId = Annotated[int, Meta(ge=0, le=MAX_TOKEN_ID)]
 NonBlankString = Annotated[str, Meta(pattern=r"\S")]
 
 
-class ChatMessage(Struct, gc=False):
-    role: Literal["system", "user", "assistant"]
+class ChatMessage(Struct, omit_defaults=True, gc=False):
+    """As in Chat Completions."""
+
+    role: Literal["system", "user", "assistant", "tool"]
     content: str
+    tool_calls: list[ToolCall] | None = None
+    tool_call_id: str | None = None
 
 
 class GenerationRequest(Struct, omit_defaults=True):
@@ -46,8 +52,10 @@ class GenerationRequest(Struct, omit_defaults=True):
     min_p: float | None = None
     repetition_penalty: float | None = None
     sampler_options: SamplerOptions | None = None
-    output_format: Literal["json_object"] | None = None
-    """It needs the capability of that name."""
+    grammar: str | None = None
+    """The whole answer must match it. See protocol/grammars.py."""
+    tools: str | None = None
+    """For the chat template: the `tools` of a chat completion, as JSON text."""
 
     def apply_defaults(self, defaults: SamplingDefaults) -> "GenerationRequest":
         values = structs.asdict(defaults)
@@ -104,6 +112,8 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """
     sampling: SamplingDefaults | None = None
     """The reference server's defaults. Without them, workers use those of the model's file."""
+    tool_format: ToolFormat | None = None
+    """How the model writes tool calls. Without it, requests with tools are refused."""
 
     def compute_fingerprint_digest(self) -> bytes:
         return compute_fingerprint_digest(self.fingerprint)

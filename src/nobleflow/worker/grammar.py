@@ -1,4 +1,4 @@
-"""Which tokens may follow an answer that must be JSON. See journal/json-output.md.
+"""Which tokens may follow an answer that must match a grammar. See journal/json-output.md.
 
 The result depends only on the answer's token ids, so a replacement worker continues wherever the answer was cut.
 """
@@ -8,11 +8,6 @@ from collections.abc import Collection, Sequence
 
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
-_JSON_OBJECT_GRAMMAR = """%llguidance {"no_forcing": true}
-start: %json {"type": "object", "x-guidance":
-    {"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "}}
-"""
-"""Without forcing, a mask needs no tokenizer. With free whitespace, a model could write it until `max_tokens`."""
 _NONZERO_BYTE = re.compile(rb"[^\0]")
 
 
@@ -24,6 +19,8 @@ class TokenMask:
     def __init__(self, bits: int, vocabulary_size: int) -> None:
         self._all_bits = (1 << vocabulary_size) - 1
         self._bits = bits & self._all_bits
+        self.allows_end = bool(bits >> vocabulary_size & 1)
+        """The answer may finish with `stop` here. The model's stop tokens are not among the allowed ones."""
         self.allowed_count = self._bits.bit_count()
         self.denied_count = vocabulary_size - self.allowed_count
 
@@ -56,26 +53,26 @@ class _Vocabulary:
 
 
 def create_tokenizer(tokens: Sequence[bytes], control_token_ids: Collection[int]) -> LLTokenizer:
-    """llguidance treats a token that begins with the byte 255 as special, and the grammar allows none of those."""
+    """llguidance treats a token that begins with the byte 255 as special, which a grammar can allow only by its id."""
     spellings = [*tokens, b"\xff<end>"]
     for token_id in control_token_ids:
         spellings[token_id] = b"\xff<[%d]>" % token_id
     return LLTokenizer(TokenizerWrapper(_Vocabulary(spellings, len(tokens))))
 
 
-class JsonObjectMatcher:
-    def __init__(self, tokenizer: LLTokenizer) -> None:
-        self._tokenizer = tokenizer
-        self._matcher = LLMatcher(tokenizer, _JSON_OBJECT_GRAMMAR, log_level=0)
+class GrammarMatcher:
+    def __init__(self, tokenizer: LLTokenizer, grammar: str) -> None:
+        self._tokenizer, self._grammar = tokenizer, grammar
+        self._matcher = LLMatcher(tokenizer, grammar, log_level=0)
         self._token_ids: list[int] = []
 
     def compute_mask(self, answer_token_ids: list[int]) -> TokenMask:
-        """The mask is empty if the object is complete. Extending the previous call's answer costs only the new ids."""
+        """The mask is empty if the answer is complete. Extending the previous call's answer costs only the new ids."""
         if answer_token_ids[: len(self._token_ids)] != self._token_ids:
-            self._matcher, self._token_ids = LLMatcher(self._tokenizer, _JSON_OBJECT_GRAMMAR, log_level=0), []
+            self._matcher, self._token_ids = LLMatcher(self._tokenizer, self._grammar, log_level=0), []
         self._matcher.consume_tokens(answer_token_ids[len(self._token_ids) :])
         self._token_ids = answer_token_ids
         bits = int.from_bytes(self._matcher.compute_bitmask(), "little")
         if self._matcher.is_error():  # Its message would quote the answer.
-            raise InvalidPrefixError(f"an answer of {len(answer_token_ids)} tokens is not the start of a JSON object")
+            raise InvalidPrefixError(f"the grammar does not allow an answer of {len(answer_token_ids)} tokens")
         return TokenMask(bits, self._tokenizer.vocab_size - 1)

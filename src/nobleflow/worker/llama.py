@@ -15,7 +15,7 @@ import msgspec
 from llguidance import LLTokenizer
 
 from nobleflow.protocol.worker import compute_tokenization_timeout
-from nobleflow.worker.grammar import InvalidPrefixError, JsonObjectMatcher, TokenMask
+from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, TokenMask
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
@@ -32,7 +32,7 @@ class _SlotJob:
     prompt_token_ids: list[int]
     cache_scope: bytes
     slot: Slot
-    matcher: JsonObjectMatcher | None
+    matcher: GrammarMatcher | None
     sample: tuple[list[int], Completion] | None = None
     """A context and the tokens that follow it. A prefill samples one, which saves a call when the job may decode."""
 
@@ -191,7 +191,7 @@ class LlamaGenerator:
         context = prompt_token_ids + job.prefix_token_ids
         slot = select_slot(self._list_free_slots(), cache_scope, context)
         job.prefill_position = slot.count_cached_tokens(cache_scope, context)
-        matcher = JsonObjectMatcher(self._tokenizer) if job.request.output_format else None
+        matcher = GrammarMatcher(self._tokenizer, job.request.grammar) if job.request.grammar else None
         self._jobs[job] = _SlotJob(job, prompt_token_ids, cache_scope, slot, matcher)
         self._listener.handle_job_accepted(job)
         self.update_job(job)

@@ -77,7 +77,7 @@ def is_seeded(request: GenerationRequest) -> bool:
 
 
 def needs_single_tokens(request: GenerationRequest) -> bool:
-    return is_seeded(request) or request.output_format is not None
+    return is_seeded(request) or request.grammar is not None
 
 
 def get_default_options(metadata: Mapping[str, object]) -> dict[str, Any]:

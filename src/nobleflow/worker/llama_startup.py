@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from random import Random
 
-from nobleflow.protocol.generation import JSON_OBJECT, GenerationRequest, compute_prefill_work
+from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.grammar import create_tokenizer
 from nobleflow.worker.interface import GeneratorProfile
@@ -65,7 +65,7 @@ async def create_llama_generator(
         compute_prefill_work(token_count) / prefill_seconds[token_count],
         1 / decode_seconds,
         predictor.get_max_chunk_tokens(),
-        capabilities=(JSON_OBJECT,),
+        capabilities=(GRAMMAR,),
     )
     return LlamaGenerator(client, sampler, tokenizer, profile, predictor, properties.context_tokens)
 

@@ -5,7 +5,7 @@ from math import inf
 import msgspec
 import pytest
 
-from nobleflow.protocol.generation import JSON_OBJECT, GenerationRequest
+from nobleflow.protocol.generation import GRAMMAR, GenerationRequest
 from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.protocol.worker import Prepare
 from nobleflow.router.core.config import CoreConfig
@@ -20,7 +20,7 @@ class RefuseJson(Trait):
 
     def filter_received(self, worker, frame):
         if isinstance(frame, Prepare):
-            assert msgspec.msgpack.decode(frame.request, type=GenerationRequest).output_format is None
+            assert msgspec.msgpack.decode(frame.request, type=GenerationRequest).grammar is None
         return [frame]
 
 
@@ -38,7 +38,7 @@ def create_cluster(capable_indexes, other_indexes, *, slot_count=2, version=2, *
         worker = cluster.add_worker(
             router=cluster.routers[index], slot_count=slot_count, prefill_tokens_per_second=1000
         )
-        worker.generator.profile = msgspec.structs.replace(worker.profile, capabilities=("later", JSON_OBJECT))
+        worker.generator.profile = msgspec.structs.replace(worker.profile, capabilities=("later", GRAMMAR))
     for index in other_indexes:
         cluster.add_worker(router=cluster.routers[index], slot_count=slot_count).behavior = [RefuseJson()]
     cluster.advance_time(3)
@@ -99,7 +99,7 @@ def test_stream_without_a_capable_replacement_is_interrupted_and_blocks_no_other
 
 @pytest.mark.parametrize(
     ("capable_indexes", "version", "code", "message"),
-    [([], 2, "overloaded", "has capability='json_object'"), ([0], 1, "invalid", "upgrade finalize")],
+    [([], 2, "overloaded", "has capability='grammar'"), ([0], 1, "invalid", "upgrade finalize")],
 )
 def test_request_that_no_worker_may_serve_is_refused_with_the_cause(capable_indexes, version, code, message):
     cluster = create_cluster(capable_indexes, [0, 1], version=version)

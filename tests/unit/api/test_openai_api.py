@@ -9,6 +9,7 @@ import openai
 import pytest
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, PROMPT_TOKEN_COUNT, REQUEST, Api, break_connection, parse_events
 
@@ -148,7 +149,7 @@ async def test_unsupported_feature_is_refused_by_name(api: Api, path: str, field
     assert api.stream_service.streams == []
 
 
-@pytest.mark.parametrize(("format_type", "expected_format"), [("text", None), ("json_object", "json_object")])
+@pytest.mark.parametrize(("format_type", "expected_format"), [("text", None), ("json_object", JSON_OBJECT_GRAMMAR)])
 async def test_json_format_reaches_the_worker_and_needs_a_capability(api, sdk, format_type, expected_format):
     api.stream_service.set_answer("{}")
     for create_answer, fields in (
@@ -156,8 +157,8 @@ async def test_json_format_reaches_the_worker_and_needs_a_capability(api, sdk, f
         (sdk.responses.create, RESPONSE_REQUEST | {"text": {"format": {"type": format_type}}}),
     ):
         await create_answer(**fields)
-        assert get_generation_request(api).output_format == expected_format
-        assert api.stream_service.streams[-1].request.required_capability == (expected_format or "")
+        assert get_generation_request(api).grammar == expected_format
+        assert api.stream_service.streams[-1].request.required_capability == ("grammar" if expected_format else "")
 
 
 async def test_prompt_that_the_worker_cannot_use_raises(api: Api, sdk: openai.AsyncOpenAI) -> None:

@@ -7,7 +7,8 @@ from random import Random
 import msgspec
 import pytest
 
-from nobleflow.worker.grammar import InvalidPrefixError, JsonObjectMatcher, create_tokenizer
+from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
+from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, create_tokenizer
 from nobleflow.worker.llama_client import WeightedCompletion
 from nobleflow.worker.llama_sampling import redraw_token
 
@@ -18,10 +19,12 @@ TOKENIZER = create_tokenizer(TOKENS, CONTROL_TOKEN_IDS)
 
 @pytest.mark.parametrize("seed", range(20))
 def test_any_allowed_tokens_form_an_object_and_a_new_matcher_agrees_at_every_offset(seed):
-    random, matcher, token_ids = Random(seed), JsonObjectMatcher(TOKENIZER), []
+    random, matcher, token_ids = Random(seed), GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR), []
     while (mask := matcher.compute_mask(token_ids)).allowed_count:
         allowed_ids = mask.list_allowed_tokens()
-        assert JsonObjectMatcher(TOKENIZER).compute_mask(token_ids).list_allowed_tokens() == allowed_ids
+        assert (
+            GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(token_ids).list_allowed_tokens() == allowed_ids
+        )
         assert sorted(allowed_ids + mask.list_denied_tokens()) == list(range(len(TOKENS)))
         assert allowed_ids == list(filter(mask.allows_token, range(len(TOKENS))))
         assert not set(CONTROL_TOKEN_IDS) & set(allowed_ids)
@@ -31,7 +34,7 @@ def test_any_allowed_tokens_form_an_object_and_a_new_matcher_agrees_at_every_off
 
 
 def test_matcher_follows_a_replaced_prefix():
-    matcher = JsonObjectMatcher(TOKENIZER)
+    matcher = GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR)
     assert not matcher.compute_mask(list(b'{"a": 1}')).allowed_count
     assert matcher.compute_mask(list(b'{"b": tru')).list_allowed_tokens() == [ord("e")]
 
@@ -39,7 +42,7 @@ def test_matcher_follows_a_replaced_prefix():
 @pytest.mark.parametrize("token_ids", [list(b"Hi"), list(b"{}x"), [*b'{"', CONTROL_TOKEN_IDS[0]], [10_000]])
 def test_invalid_prefix_is_an_error(token_ids):
     with pytest.raises(InvalidPrefixError):
-        JsonObjectMatcher(TOKENIZER).compute_mask(token_ids)
+        GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(token_ids)
 
 
 def draw_token(probabilities, index):
@@ -52,7 +55,7 @@ def draw_token(probabilities, index):
     return redraw_token(msgspec.convert(reply, WeightedCompletion), STRING_MASK, b"%d" % index).tokens[0]
 
 
-STRING_MASK = JsonObjectMatcher(TOKENIZER).compute_mask(list(b'{"'))
+STRING_MASK = GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(list(b'{"'))
 
 
 def test_second_draw_keeps_the_distribution_of_partial_unlisted_and_denied_tokens():

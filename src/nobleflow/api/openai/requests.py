@@ -10,7 +10,7 @@ from msgspec import Meta, Raw, Struct
 
 from nobleflow.api.validation import GenerationOptions, TokenLimit
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.generation import JSON_OBJECT, ChatMessage, ModelConfig
+from nobleflow.protocol.generation import ChatMessage, ModelConfig
 
 Metadata = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_length=512)]], Meta(max_length=16)
@@ -81,7 +81,7 @@ class OutputFormat(Struct):
     type: str
 
 
-_JSON_FORMAT = OutputFormat(JSON_OBJECT)
+_JSON_FORMAT = OutputFormat("json_object")
 
 
 class TextOptions(Struct):

@@ -1,0 +1,120 @@
+"""Builds the one grammar that an answer must match, in llguidance's Lark syntax. See journal/structured-output.md.
+
+The grammar fixes every byte around the JSON values, and agrees with the routers' parsers about where the reasoning
+ends and where the calls begin.
+"""
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from nobleflow.protocol.reasoning import ReasoningFormat
+from nobleflow.protocol.tools import ToolFormat
+
+Schema = Mapping[str, Any]
+
+_HEADER = '%llguidance {"no_forcing": true}'
+"""Without forcing, a mask depends only on the vocabulary's bytes, and needs no tokenizer."""
+_JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
+"""With free whitespace, a model could write it until `max_tokens`."""
+_LENIENT_OPTIONS = {"lenient": True, "coerce_one_of": True}
+_TERMINALS = ["TEXT: /(?s:.*)/", r"SPACE: /[\s\x1c-\x1f]*/"]
+"""SPACE is what `str.lstrip` removes."""
+
+
+class CallableTool(NamedTuple):
+    name: str
+    parameters: Schema
+    is_strict: bool = True
+    """Otherwise the keywords that a grammar cannot express are ignored."""
+
+
+class CallOptions(NamedTuple):
+    tool_format: ToolFormat
+    tools: Sequence[CallableTool]
+    is_required: bool = False
+    allows_parallel_calls: bool = True
+
+
+def build_grammar(
+    schema: Schema | None, calls: CallOptions | None = None, reasoning: ReasoningFormat | None = None
+) -> str:
+    """The answer is JSON that fits `schema`, or else free text. With `calls`, it may be tool calls instead."""
+    rules = [_HEADER, *_TERMINALS]
+    if calls:
+        rules += _build_call_rules(calls)
+    if schema is not None:
+        # A call of such a format is JSON too. The other separator distinguishes an answer from it.
+        is_ambiguous = calls is not None and not calls.tool_format.syntax.allows_leading_text
+        rules.append(f"value: {_format_schema(schema, {'key_separator': ':'} if is_ambiguous else {})}")
+    rules += _build_content_rules("content", schema is not None, calls, "TEXT")
+    if reasoning is None:
+        return "\n".join([*rules, "start: content\n"])
+    end_marker = reasoning.end.rstrip()
+    whitespace = " ".join(f"{_quote(character)}?" for character in reasoning.end[len(end_marker) :])
+    if reasoning.is_open:
+        rules += [f"reasoning[lazy]: TEXT {_quote(end_marker)}", f"start: reasoning {whitespace} content\n"]
+        return "\n".join(rules)
+    opening = f"SPACE {_quote(reasoning.start.rstrip())}"
+    rules += _build_content_rules("direct", schema is not None, calls, f"~({opening} TEXT)")
+    rules += [
+        f"reasoning[lazy]: {opening} TEXT {_quote(end_marker)}",
+        f"start: direct | reasoning {whitespace} content\n",
+    ]
+    return "\n".join(rules)
+
+
+def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None, text_condition: str) -> list[str]:
+    """Free text at the start of the rule `name` must also match the terminal expression `text_condition`."""
+    if calls is None:
+        return [f"{name}: value"]
+    syntax, terminal = calls.tool_format.syntax, name.upper()
+    trigger = _quote(syntax.trigger) if syntax.trigger else f"<[{calls.tool_format.trigger_token_id}]>"
+    if calls.is_required:
+        return [f"{name}: {trigger} calls"]
+    if has_schema:
+        return [f"{name}: value | {trigger} calls"]
+    if not syntax.allows_leading_text:
+        # The lexer does not backtrack, so whitespace that could begin the text must be part of the trigger.
+        return [
+            f"{name}: {terminal} | {terminal}_TRIGGER calls",
+            f"{terminal}: TEXT & {text_condition} & ~({terminal}_TRIGGER TEXT)",
+            f"{terminal}_TRIGGER: SPACE {trigger}",
+        ]
+    text_rule = f"{terminal}: TEXT & {text_condition}"
+    if not syntax.trigger:
+        return [f"{name}: {terminal} ({trigger} calls)?", text_rule]
+    return [
+        f"{name}: {terminal} | {name}_trigger calls",
+        text_rule,
+        f"{name}_trigger[lazy]: {terminal}_TRIGGER",
+        f"{terminal}_TRIGGER: (TEXT {trigger}) & {text_condition}",
+    ]
+
+
+def _build_call_rules(calls: CallOptions) -> list[str]:
+    syntax = calls.tool_format.syntax
+    repetition = f"({_quote(syntax.next_prefix)} call)*" if syntax.next_prefix and calls.allows_parallel_calls else ""
+    alternatives = [
+        f"{_quote(tool.name + syntax.arguments_prefix)} arguments_{index}" for index, tool in enumerate(calls.tools)
+    ]
+    return [
+        f"calls: {_quote(syntax.first_prefix)} call {repetition} {_quote(syntax.end)}",
+        f"call: ({' | '.join(alternatives)}) {_quote(syntax.call_suffix)}",
+        *(
+            f"arguments_{index}: {_format_schema(tool.parameters, {} if tool.is_strict else _LENIENT_OPTIONS)}"
+            for index, tool in enumerate(calls.tools)
+        ),
+    ]
+
+
+def _quote(text: str) -> str:
+    return json.dumps(text, ensure_ascii=False) if text else ""
+
+
+def _format_schema(schema: Schema, options: Mapping[str, object]) -> str:
+    return "%json " + json.dumps({**schema, "x-guidance": {**_JSON_OPTIONS, **options}}, separators=(",", ":"))
+
+
+JSON_OBJECT_SCHEMA: Schema = {"type": "object"}
+JSON_OBJECT_GRAMMAR = build_grammar(JSON_OBJECT_SCHEMA)
