@@ -1,5 +1,6 @@
 """Fixtures that start real clusters."""
 
+import asyncio
 import contextlib
 import os
 import sys
@@ -11,6 +12,7 @@ import hypothesis
 import pytest
 
 from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator, PrivilegeError
+from nobleflow.localcluster.incidents import UnplannedExit
 
 pytest.register_assert_rewrite("tests.support")
 pytest_plugins = [
@@ -59,21 +61,54 @@ async def start_cluster(tmp_path: Path) -> AsyncIterator[ClusterFactory]:
         return cluster
 
     yield start
-    exits = [
-        item
-        for cluster in clusters
-        for node in (*cluster.routers, *cluster.ledger_nodes)
-        for item in node.pop_unplanned_exits()
-    ]
+    crashes = [crash for cluster in clusters for crash in pop_server_crashes(cluster)]
     for cluster in clusters:
-        for node in cluster.nodes:
-            if node.was_started:
-                print(f"--- {node.log_file}\n{node.read_log_tail()}", file=sys.stderr)
+        print_log_tails(cluster)
         await cluster.stop()
-    # A router exits with code 0 after `nobleflow drain`.
-    assert [item for item in exits if item.exit_code] == [], "a server process exited unexpectedly"
+    assert crashes == [], "a server process exited unexpectedly"
 
 
 @pytest.fixture
 async def cluster(start_cluster: ClusterFactory) -> LocalCluster:
     return await start_cluster(worker_count=4)
+
+
+@pytest.fixture(scope="module")
+def module_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """The processes behind `shared_cluster`. They outlive each test's event loop."""
+    fields = getattr(request.module, "SHARED_CLUSTER_FIELDS", {"worker_count": 4})
+    cluster = LocalCluster(ClusterConfig(directory=tmp_path_factory.mktemp("shared-cluster"), **fields))
+    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+        runner.run(cluster.start())
+        yield cluster
+        runner.run(cluster.stop())
+
+
+@pytest.fixture
+async def shared_cluster(module_cluster: LocalCluster) -> AsyncIterator[LocalCluster]:
+    """One cluster for a module's tests without faults, with the ClusterConfig fields in its `SHARED_CLUSTER_FIELDS`.
+
+    The tests run in any order, so each uses a wallet of its own. One that stops, pauses or adds a node fails.
+    """
+
+    def list_node_states() -> list[tuple[int, bool, bool]]:
+        return [(node.pid, node.is_running, node.is_paused) for node in module_cluster.nodes]
+
+    initial_states = list_node_states()
+    async with module_cluster.open_clients():
+        yield module_cluster
+    print_log_tails(module_cluster)
+    assert pop_server_crashes(module_cluster) == [], "a server process exited unexpectedly"
+    assert list_node_states() == initial_states, "a test that changes nodes must use start_cluster"
+
+
+def pop_server_crashes(cluster: LocalCluster) -> list[UnplannedExit]:
+    """A router exits with code 0 after `nobleflow drain`."""
+    servers = (*cluster.routers, *cluster.ledger_nodes)
+    return [item for server in servers for item in server.pop_unplanned_exits() if item.exit_code]
+
+
+def print_log_tails(cluster: LocalCluster) -> None:
+    for node in cluster.nodes:
+        if node.was_started:
+            print(f"--- {node.log_file}\n{node.read_log_tail()}", file=sys.stderr)

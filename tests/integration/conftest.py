@@ -32,3 +32,9 @@ async def start_probe(start_cluster: ClusterFactory) -> AsyncIterator[ProbeFacto
 async def probe(start_probe: ProbeFactory) -> Probe:
     """A probe for three routers and a ledger, without workers."""
     return await start_probe()
+
+
+@pytest.fixture
+async def shared_probe(shared_cluster: LocalCluster, start_probe: ProbeFactory) -> Probe:
+    """A probe with a new wallet for the module's `shared_cluster`."""
+    return await start_probe(shared_cluster)

@@ -14,6 +14,8 @@ from tests.support.integration.operations import call_api, send_request
 from tests.support.integration.probe import Document, Probe, build_done
 from tests.support.waiting import wait_until
 
+SHARED_CLUSTER_FIELDS = {"worker_count": 0}
+
 
 async def test_credits_go_from_a_payment_through_an_answer_to_a_payout(probe: Probe) -> None:
     cluster, call = probe.cluster, partial(call_api, probe)
@@ -70,7 +72,8 @@ async def test_credits_go_from_a_payment_through_an_answer_to_a_payout(probe: Pr
     )
 
 
-async def test_enrollment_is_bulk_and_follows_reissues_and_revocations(probe: Probe) -> None:
+async def test_enrollment_is_bulk_and_follows_reissues_and_revocations(shared_probe: Probe) -> None:
+    probe = shared_probe
     worker_ids = [f"volunteer-{index}" for index in range(1000)]
     rows = (await call_api(probe, "POST", "/volunteers", {"worker_ids": worker_ids}))["credentials"]
     assert [verify_worker_credential(probe.cluster.secrets, row["credential"]).worker_id for row in rows] == worker_ids
@@ -86,7 +89,8 @@ async def test_enrollment_is_bulk_and_follows_reissues_and_revocations(probe: Pr
     assert await call_api(probe, "POST", "/volunteers", {"worker_ids": ["volunteer-0"]}) == {"credentials": [reissued]}
 
 
-async def test_bad_requests_get_their_error_and_change_nothing(probe: Probe) -> None:
+async def test_bad_requests_get_their_error_and_change_nothing(shared_probe: Probe) -> None:
+    probe = shared_probe
     await call_api(probe, "POST", "/wallets", {"wallet_id": "alice"})
     await call_api(probe, "POST", "/wallets/alice/deposits", {"deposit_id": "paid", "amount": 5})
     invalid = (400, "invalid")
@@ -133,7 +137,8 @@ async def test_token_is_added_to_an_older_file_without_a_restart_and_allows_noth
         assert (await probe.send_request("GET", path, token=token)).status == 401
 
 
-async def test_router_never_issues_what_it_has_just_revoked(probe: Probe) -> None:
+async def test_router_never_issues_what_it_has_just_revoked(shared_probe: Probe) -> None:
+    probe = shared_probe
     router, keys_path = probe.cluster.routers[0], f"/wallets/{probe.wallet.wallet_id}/keys"
     for id_ in ("a", "b", "c", "d", "e"):
         reissue = await call_api(probe, "POST", f"/volunteers/{id_}/credentials", {}, router=router)

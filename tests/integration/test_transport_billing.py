@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import ListReceipts
 from tests.support.integration.discarding_proxy import start_discarding_proxy
 from tests.support.integration.openai_clients import read_journal_text
@@ -15,6 +16,7 @@ from tests.support.transport_calls import LANGUAGES, TIMEOUT_ERRORS, Call, run_c
 
 pytestmark = pytest.mark.parametrize("language", LANGUAGES)
 
+SHARED_CLUSTER_FIELDS = {"worker_count": 2}
 TOKEN_COUNT = 150
 """Also the wallet's balance, so that a second reservation is refused. It takes a worker over 3 s."""
 
@@ -29,8 +31,10 @@ async def run_and_verify_calls(probe: Probe, language: str, *calls: Call) -> lis
     return results
 
 
-async def test_retries_after_a_timeout_continue_one_answer(start_probe: ProbeFactory, language: str) -> None:
-    probe = await start_probe(balance=TOKEN_COUNT, worker_count=2)
+async def test_retries_after_a_timeout_continue_one_answer(
+    start_probe: ProbeFactory, shared_cluster: LocalCluster, language: str
+) -> None:
+    probe = await start_probe(shared_cluster, balance=TOKEN_COUNT)
     await run_and_verify_calls(probe, language, Call(TOKEN_COUNT, timeout_seconds=2))
 
 
@@ -55,10 +59,10 @@ async def test_new_request_does_not_wait_for_a_paused_router(start_probe: ProbeF
 
 @pytest.mark.parametrize("is_hedged", [False, True])
 async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
-    start_probe: ProbeFactory, language: str, is_hedged: bool
+    start_probe: ProbeFactory, shared_cluster: LocalCluster, language: str, is_hedged: bool
 ) -> None:
     """The report of a hedged call waits for a retry, so a second call keeps the program running."""
-    probe = await start_probe(balance=1000, worker_count=2)
+    probe = await start_probe(shared_cluster, balance=1000)
     cluster = probe.cluster
     async with start_discarding_proxy(cluster) as proxy_url:
         call = Call(1000, stream=True, timeout_seconds=2, max_retries=0)
@@ -74,10 +78,10 @@ async def test_call_that_ends_while_a_proxy_has_its_response_is_cancelled(
 
 @pytest.mark.parametrize("stream", [False, True])
 async def test_call_whose_whole_answer_is_lost_in_a_proxy_pays_nothing(
-    start_probe: ProbeFactory, language: str, stream: bool
+    start_probe: ProbeFactory, shared_cluster: LocalCluster, language: str, stream: bool
 ) -> None:
     """The answer is settled before the call times out. A second call keeps the program running for the report."""
-    probe = await start_probe(balance=1000, worker_count=2)
+    probe = await start_probe(shared_cluster, balance=1000)
     cluster = probe.cluster
     async with start_discarding_proxy(cluster) as proxy_url:
         calls = Call(5, stream=stream, timeout_seconds=4, max_retries=0), Call(2000, timeout_seconds=13, max_retries=0)
@@ -120,8 +124,10 @@ if mode == "interrupt":
 """
 
 
-async def test_program_that_ends_after_a_call_without_a_response_cancels_it(start_probe: ProbeFactory, language: str):
-    probe = await start_probe(balance=100_000, worker_count=2)
+async def test_program_that_ends_after_a_call_without_a_response_cancels_it(
+    start_probe: ProbeFactory, shared_cluster: LocalCluster, language: str
+):
+    probe = await start_probe(shared_cluster, balance=100_000)
     cluster, wallet = probe.cluster, probe.wallet
     command, modes = [sys.executable, "-c", PYTHON_PROGRAM], ["blocking", "async", "interrupt"]
     if language == "javascript":

@@ -6,7 +6,7 @@ import re
 import signal
 import ssl
 import uuid
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import NamedTuple, Self
 
 import aiohttp
@@ -108,9 +108,7 @@ class LocalCluster:
         try:
             await self._acquire_resources()
             self.routers, self.ledger_nodes = self._factory.create_servers()
-            self.ledger_client = await self._resources.enter_async_context(
-                LedgerClient(self.ledger_addresses, LinkOptions(LEDGER_SERVICE, self.secrets, self.tls_context))
-            )
+            await self._resources.enter_async_context(self.open_clients())
             for server in [*self.ledger_nodes, *self.routers]:
                 await self._start_node(server)
             await self.wait_until_ready(timeout_seconds=120)
@@ -124,6 +122,16 @@ class LocalCluster:
 
     async def stop(self) -> None:
         await self._resources.aclose()
+
+    @contextlib.asynccontextmanager
+    async def open_clients(self) -> AsyncIterator[None]:
+        """Bind `ledger_client` and the readiness checks to the running event loop. `start` does this for its own."""
+        link_options = LinkOptions(LEDGER_SERVICE, self.secrets, self.tls_context)
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=_PROBE_TIMEOUT_SECONDS)) as self._session,
+            LedgerClient(self.ledger_addresses, link_options) as self.ledger_client,
+        ):
+            yield
 
     async def wait_until_ready(self, nodes: Sequence[Node] | None = None, timeout_seconds: float = 60) -> None:
         """Wait until routers pass /readyz, the ledger answers and workers have connected. Default: all that run."""
@@ -232,9 +240,6 @@ class LocalCluster:
         cleanup_process = CleanupProcess()
         self._resources.callback(cleanup_process.close)
         self._resources.push_async_callback(self._stop_nodes)
-        self._session = await self._resources.enter_async_context(
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=_PROBE_TIMEOUT_SECONDS))
-        )
         self._factory = NodeFactory(
             config=self.config,
             directory=self.directory,
