@@ -1,7 +1,7 @@
 # The phases of a failover
 
 ## Problem
-Five [stalls under router faults](failover-under-load.md) still missed their targets. `python -m benchmarks.stall_phases` splits
+Five [stalls under router faults](failover-under-load.md) still missed their targets. `benchmarks.stall_phases`, now a part of [`benchmarks.time_budget`](time-budget.md), splits
 each stall of a run's history at the client's first new request, at the request that succeeded, and at the worker's return.
 Unless a section says otherwise, runs had TLS and shared a 32-vCPU machine at a load average of 50 to 120. "Before" is 9ea70c7, and
 "after" includes unrelated work, which made a token about a tenth cheaper. On one machine, the workloads were shortened.

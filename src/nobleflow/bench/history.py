@@ -209,6 +209,8 @@ class JobRecord(Record, kw_only=True, tag="job"):
     """Set if the worker has a cache and accepted the job."""
     copy_seconds: float = 0.0
     """The part of `prefill_seconds` in which contexts were saved or restored."""
+    first_token_at: float | None = None
+    """When the first token of `output` was generated. A standby's may precede its `Assign`."""
 
 
 class ClaimRecord(Record, tag="claim"):
@@ -295,6 +297,9 @@ class WorkerRecord(Record, kw_only=True, tag="worker"):
     sessions: list[WorkerSession] = []
     earnings: int | None = None
     """Read after every stream has settled; None if that failed. It was 0 before the run."""
+    prefill_tokens_per_second: float | None = None
+    decode_tokens_per_second: float | None = None
+    """The real speeds, with one job and no fault."""
 
 
 class WalletRead(Record, tag="wallet"):
@@ -340,6 +345,22 @@ class ServerSample(Record, tag="server"):
     """Cumulative like `cpu_seconds`: what the kernel counts as written to storage."""
 
 
+class HostSample(Record, tag="host"):
+    """Cumulative counters of one host's operating system."""
+
+    host_index: int
+    sampled_at: float
+    node_ids: list[str]
+    cpu_seconds: dict[str, dict[str, float]]
+    """By state, such as `user` or `steal`, for the CPUs that `servers` may use and for the `other` ones."""
+    run_queue_seconds: float
+    """For how long the main threads of the server processes were runnable without a CPU."""
+    disk_busy_seconds: float
+    """Of the busiest disk."""
+    packet_counts: dict[str, tuple[int, int, int]]
+    """By network interface: sent, received and dropped."""
+
+
 class IncidentRecord(Record, tag="incidents"):
     """Of one server node, with times from time 0. Stalls before time 0 are left out."""
 
@@ -347,7 +368,7 @@ class IncidentRecord(Record, tag="incidents"):
     loop_stalls: list[LoopStall]
 
 
-GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSample | IncidentRecord
+GlobalRecord = FaultRecord | WorkerRecord | WalletRead | LoadSample | ServerSample | HostSample | IncidentRecord
 
 
 def compute_fingerprints(token_ids: ArrayLike) -> bytes:

@@ -33,7 +33,7 @@ from nobleflow.bench.history import (
 from nobleflow.bench.load.process import ProcessPlan, run_load_process
 from nobleflow.bench.node_faults import NodeController, NodeFaultInjector, build_fault_record
 from nobleflow.bench.progress import print_progress, print_status
-from nobleflow.bench.schedule import Schedule, build_schedule, build_wallet_id, divide_requests, get_position_index
+from nobleflow.bench.schedule import Schedule, build_schedule, build_wallet_id, divide_requests, get_position_range
 from nobleflow.bench.server_monitor import MonitoredNode, ServerMonitor
 from nobleflow.bench.settings import BenchError, RunSettings, get_first_error
 from nobleflow.network.addresses import format_address
@@ -53,8 +53,8 @@ class HostOptions:
     """None chooses it from the size of the fleet."""
     host_index: int = 0
     host_count: int = 1
-    load_host_count: int = 1
-    """The hosts from this index on only run and measure server nodes."""
+    load_shares: tuple[float, ...] = (1.0,)
+    """The relative load of each host. The hosts without an entry only run and measure server nodes."""
     coordinator_address: tuple[str, int] = ("127.0.0.1", 0)
     start_unix_time: float | None = None
 
@@ -64,7 +64,7 @@ async def run_host(
 ) -> None:
     """Return when the whole history is in the directory of host 0."""
     token = derive_coordinator_token(settings.secrets)
-    digest = f"{settings.compute_digest()} {options.host_count} {options.load_host_count}"
+    digest = f"{settings.compute_digest()} {options.host_count} {options.load_shares}"
     async with contextlib.AsyncExitStack() as stack:
         coordinator, url = None, f"http://{format_address(*options.coordinator_address)}"
         if options.host_index == 0:
@@ -157,15 +157,17 @@ class _Host:
 
     def _choose_process_count(self) -> int:
         options = self._options
-        if options.host_index >= options.load_host_count:
+        if options.host_index >= len(options.load_shares):
             return 0
-        worker_count = self._settings.workload.fleet.count * self._settings.scale / options.load_host_count
+        start, end = get_position_range(options.load_shares, options.host_index)
+        worker_count = round(self._settings.workload.fleet.count * self._settings.scale * (end - start), 6)
         return options.process_count or min(math.ceil(worker_count / WORKERS_PER_PROCESS), multiprocessing.cpu_count())
 
     async def _start_processes(self, schedule: Schedule, id_prefix: str, process_count: int) -> None:
-        host_index, host_count = self._options.host_index, self._options.load_host_count
-        requests = divide_requests(schedule.requests, host_index, host_count, process_count)
-        workers = [plan for plan in schedule.workers if get_position_index(plan.position, host_count) == host_index]
+        host_index, host_count = self._options.host_index, len(self._options.load_shares)
+        start, end = get_position_range(self._options.load_shares, host_index)
+        requests = divide_requests(schedule.requests, (start, end), process_count)
+        workers = [plan for plan in schedule.workers if start <= plan.position < end]
         wallet_indexes = np.unique(schedule.requests["wallet_index"])[host_index::host_count]
         for index in range(process_count):
             own_wallet_indexes = wallet_indexes[index::process_count]

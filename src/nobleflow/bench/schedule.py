@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, get_args
 
@@ -113,6 +114,14 @@ class WorkerPlan:
     rtt_seconds: float
     fault_events: list[WorkerFaultEvent] = field(default_factory=list)
 
+    @property
+    def prefill_tokens_per_second(self) -> float:
+        return self.worker_class.prefill_tokens_per_s * self.speed_factor
+
+    @property
+    def decode_tokens_per_second(self) -> float:
+        return self.worker_class.decode_tokens_per_s * self.speed_factor
+
 
 @dataclass(frozen=True, slots=True)
 class Schedule:
@@ -125,22 +134,30 @@ class Schedule:
 
 
 def get_position_index(position: float, count: int) -> int:
-    """Map a position in [0, 1) to one of `count` routers or load hosts.
+    """Map a position in [0, 1) to one of `count` routers.
 
-    A client or worker has one position for both, so with equal counts, host `i` makes its first connections to
-    router `i` only, while each request's router stays uniformly random.
+    The position of a client or worker also chooses its load host, so with equal counts and shares, host `i` makes its
+    first connections to router `i` only, while each request's router stays uniformly random.
     """
     return int(position * count)
 
 
-def divide_requests(requests: NDArray[Any], host_index: int, host_count: int, process_count: int) -> list[NDArray[Any]]:
+def get_position_range(load_shares: Sequence[float], host_index: int) -> tuple[float, float]:
+    """Return the half-open range of the positions whose clients and workers run on a host."""
+    return sum(load_shares[:host_index]) / sum(load_shares), sum(load_shares[: host_index + 1]) / sum(load_shares)
+
+
+def divide_requests(
+    requests: NDArray[Any], position_range: tuple[float, float], process_count: int
+) -> list[NDArray[Any]]:
     """Return the requests of each load process of a host.
 
     A later turn repeats the previous answer, so it stays with the first turn that the schedule has of its conversation.
     """
     _, indexes, inverse = np.unique(requests["conversation_index"], return_index=True, return_inverse=True)
     first_indexes = indexes[inverse]
-    is_own = (requests["position"][first_indexes] * host_count).astype(int) == host_index
+    positions = requests["position"][first_indexes]
+    is_own = (position_range[0] <= positions) & (positions < position_range[1])
     ranks = np.cumsum(is_own & (first_indexes == np.arange(len(requests))))[first_indexes] - 1
     return [requests[is_own & (ranks % process_count == index)] for index in range(process_count)]
 

@@ -14,6 +14,7 @@ import psutil
 from msgspec.structs import replace
 
 from nobleflow.bench.history import HistoryWriter, IncidentRecord, ServerSample
+from nobleflow.bench.host_sampler import HostSampler
 from nobleflow.localcluster import Node
 from nobleflow.localcluster.incidents import list_loop_stalls
 from nobleflow.localcluster.process_tree import list_processes
@@ -40,6 +41,7 @@ class ServerMonitor:
         self._cpu_seconds: dict[psutil.Process, float] = {}
         self._written_bytes: dict[psutil.Process, int] = {}
         self._disk_bytes: dict[str, int] = {}
+        self._host_sampler = HostSampler(host_index, [monitored.node.node_id for monitored in nodes])
 
     async def run(self, start_time: float) -> None:
         for sample_index in itertools.count():
@@ -47,6 +49,8 @@ class ServerMonitor:
                 await asyncio.to_thread(self._scan_nodes)
             await asyncio.sleep(start_time + sample_index * SAMPLE_INTERVAL_SECONDS - time.monotonic())
             self._history.write_global_record(self._take_sample(time.monotonic() - start_time))
+            if sample_index % SCAN_INTERVAL_SAMPLES == 0:
+                self._history.write_global_record(self._host_sampler.take_sample(self._roles, start_time))
 
     def record_incidents(self, start_time: float) -> None:
         start_unix_time = time.time() + start_time - time.monotonic()

@@ -132,6 +132,9 @@ def run_bench_host(
     host_index: Annotated[int, typer.Option(min=0, help="Host 0 coordinates, checks and reports.")] = 0,
     host_count: Annotated[int, typer.Option(min=1, help="Number of hosts that run this command.")] = 1,
     load_host_count: Annotated[int | None, typer.Option(min=1, help="Only the first N hosts generate load.")] = None,
+    load_shares: Annotated[
+        str | None, typer.Option(help="The relative load of each of those hosts, such as 2,1,1. Default: equal.")
+    ] = None,
     coordinator: Annotated[str, typer.Option(help="host:port on which host 0 listens.")] = "127.0.0.1:8390",
     run_node: Annotated[
         list[str] | None, typer.Option(metavar="ID", help="Start, measure and fail this node here. Repeatable.")
@@ -153,6 +156,7 @@ def run_bench_host(
     load_host_count = load_host_count or host_count
     if host_index >= host_count or load_host_count > host_count:
         raise ConfigError(f"{host_index=} must be less than {host_count=}, and {load_host_count=} must not exceed it")
+    shares = _parse_load_shares(load_shares, load_host_count)
     cluster = read_cluster_description(cluster_file)
     with _open_run(workload_file, scale, seed, duration, warmup, report, history) as run:
         settings = RunSettings(
@@ -171,7 +175,7 @@ def run_bench_host(
             process_count=load_processes,
             host_index=host_index,
             host_count=host_count,
-            load_host_count=load_host_count,
+            load_shares=shares,
             coordinator_address=parse_address(coordinator),
             start_unix_time=start_time,
         )
@@ -185,6 +189,7 @@ def run_bench_host(
                 tls=bool(cluster.tls_ca_file),
                 hosts=host_count,
                 load_hosts=load_host_count,
+                load_shares=load_shares,
                 router_command=" ".join(cluster.routers[0].command),
             )
 
@@ -318,6 +323,13 @@ def _parse_cpu_range(name: str, text: str) -> range:
     if not cpus or not os.sched_getaffinity(0).issuperset(cpus):
         raise ConfigError(f"{name}={text!r} must be a range of usable CPUs, such as 0-3")
     return cpus
+
+
+def _parse_load_shares(text: str | None, load_host_count: int) -> tuple[float, ...]:
+    words = ["1"] * load_host_count if text is None else split_list(text)
+    if len(words) != load_host_count or not all(re.fullmatch(r"[1-9][0-9]{0,3}", word) for word in words):
+        raise ConfigError(f"load_shares={text!r} must be {load_host_count} integers from 1 to 9999")
+    return tuple(map(float, words))
 
 
 def _parse_router_option(text: str) -> tuple[str, object]:

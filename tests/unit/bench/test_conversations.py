@@ -85,7 +85,7 @@ def test_later_turn_extends_its_predecessor_in_the_same_wallet():
 @pytest.mark.parametrize("router_choice", ["random", "wallet_hash"])
 def test_each_conversation_has_one_load_process(router_choice):
     requests = build_requests(router_choice=router_choice)
-    parts = [part for host_index in range(4) for part in divide_requests(requests, host_index, 4, 3)]
+    parts = [part for index in range(4) for part in divide_requests(requests, (index / 4, (index + 1) / 4), 3)]
     assert np.array_equal(np.sort(np.concatenate(parts)["index"]), np.arange(len(requests)))
     assert sum(len(set(part["conversation_index"])) for part in parts) == len(set(requests["conversation_index"]))
     assert list(map(len, parts)) == pytest.approx([len(requests) / 12] * 12, rel=0.1)

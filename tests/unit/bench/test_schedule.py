@@ -6,7 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from nobleflow.bench.schedule import BEHAVIOURS, build_schedule, draw_node_faults
+from nobleflow.bench.schedule import (
+    BEHAVIOURS,
+    build_schedule,
+    divide_requests,
+    draw_node_faults,
+    get_position_index,
+    get_position_range,
+)
 from nobleflow.bench.workload import WorkloadError, read_workload
 from nobleflow.localcluster.node_factory import build_zone_options
 
@@ -125,3 +132,12 @@ def test_zone_fault_takes_the_routers_and_the_ledger_node_of_its_zone():
     assert (routers.node_ids, ledger.node_ids) == (["router-1", "router-4", "router-7"], ["ledger-1"])
     assert routers.node_ids == [item for item in router_ids if build_zone_options(item, 3) == {"zone": "zone-1"}]
     assert draw_node_faults(workload, router_ids, ["ledger-0"]) == [routers]
+
+
+def test_load_shares_divide_one_routers_load_between_two_hosts():
+    requests = build_named_schedule("evening-peak").requests
+    parts = [divide_requests(requests, get_position_range((2, 1, 1, 2), index), 1)[0] for index in range(4)]
+    assert sorted(np.concatenate(parts)["index"]) == sorted(requests["index"])
+    router_indexes = [{get_position_index(position, 3) for position in part["position"]} for part in parts]
+    assert router_indexes == [{0}, {1}, {1}, {2}]
+    assert [len(part) / len(requests) for part in parts] == pytest.approx([1 / 3, 1 / 6, 1 / 6, 1 / 3], abs=0.01)

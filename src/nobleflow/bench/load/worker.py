@@ -38,6 +38,8 @@ class SimulatedWorker:
             class_name=plan.worker_class.name,
             slot_count=plan.worker_class.slots,
             rtt_seconds=plan.rtt_seconds,
+            prefill_tokens_per_second=plan.prefill_tokens_per_second,
+            decode_tokens_per_second=plan.decode_tokens_per_second,
         )
         self._recorder = WorkerRecorder(context, self.record, self._network)
         routers = context.settings.cluster.routers
@@ -71,8 +73,8 @@ class SimulatedWorker:
             model=SIMULATED_MODEL.name,
             model_fingerprint=SIMULATED_MODEL.fingerprint,
             slot_count=plan.worker_class.slots,
-            prefill_tokens_per_second=plan.worker_class.prefill_tokens_per_s * plan.speed_factor,
-            decode_tokens_per_second=plan.worker_class.decode_tokens_per_s * plan.speed_factor,
+            prefill_tokens_per_second=plan.prefill_tokens_per_second,
+            decode_tokens_per_second=plan.decode_tokens_per_second,
             prefill_chunk_tokens=context.settings.workload.fleet.prefill_chunk_tokens,
             standby_slot_count=plan.worker_class.standby_slots,
             extra_sequence_count=context.settings.workload.fleet.extra_sequences,

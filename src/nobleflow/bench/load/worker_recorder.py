@@ -79,6 +79,8 @@ class WorkerRecorder(WorkerObserver):
         if (hit := state.cache_hit) is not None:
             record.cache_use = CacheUse(job.cache_scope, hit.token_count, hit.source_receipt)
             record.copy_seconds = state.copy_seconds
+        if state.emit_times:
+            record.first_token_at = state.emit_times[0] - context.start_time
         if job.finish_reason is not None:
             record.finish_reason = job.finish_reason
             record.finished_at = state.emit_times[-1] - context.start_time if job.token_ids else context.get_time()
