@@ -45,6 +45,7 @@ class LogTransaction:
 
     def __init__(self, cache: PageCache, state: LedgerState, switch: Switch) -> None:
         self.state, self.switch, self.batch = state, switch, Batch()
+        state.has_log = True
         self._cache = cache
         self._table_receipts: set[bytes] = set()
         self._key_locations: dict[KeyBinding, tuple[bytes, bytes, bytes]] = {}

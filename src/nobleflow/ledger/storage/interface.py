@@ -9,7 +9,16 @@ from itertools import takewhile
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from nobleflow.ledger.metadata.generation_rules import format_generation_subject
-from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, Steps, Totals, Wallet, get_partition_range
+from nobleflow.ledger.state import (
+    RECEIPT_COLUMN_COUNT,
+    LedgerState,
+    ReceiptRecord,
+    StateKeys,
+    Steps,
+    Totals,
+    Wallet,
+    get_partition_range,
+)
 from nobleflow.ledger.wallets.expiry_rules import KEY_RETENTION_SECONDS
 from nobleflow.ledger.wallets.refund_rows import EXPIRED_RETRY_CONDITION, add_dependent_rows, list_dependent_keys
 from nobleflow.protocol.versions import FIRST_VERSION
@@ -21,7 +30,7 @@ ALL_SHARDS = range(8)
 """Transactions on different shards of the wallets do not conflict. The number is part of the schema."""
 
 WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
-RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__)
+RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__[:RECEIPT_COLUMN_COUNT])
 
 UPDATE_WALLET = "ON CONFLICT (wallet_id) DO UPDATE SET " + ", ".join(
     f"{column} = excluded.{column}" for column in Wallet.__struct_fields__[1:]

@@ -276,10 +276,10 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     # An upsert finds the partition by tuple routing, and so opens only the partitions that it changes.
     hourly_receipts: list[bytes] = []
     for records, clause in ((changes.new_receipts.values(), ""), (changes.settled_receipts, UPDATE_RECEIPT)):
-        hourly_rows = [astuple(record) for record in records if record.receipt >= snapshot.merged_before]
+        hourly_rows = [record.get_table_row() for record in records if record.receipt >= snapshot.merged_before]
         hourly_receipts += (row[0] for row in hourly_rows)
         add_insertion("receipts", hourly_rows, clause)
-        merged_rows = [astuple(record) for record in records if record.receipt < snapshot.merged_before]
+        merged_rows = [record.get_table_row() for record in records if record.receipt < snapshot.merged_before]
         add_insertion("merged_receipts", merged_rows, clause)
     add_insertion(
         "earnings",

@@ -346,8 +346,10 @@ def _store_changes(transaction: MirroredTransaction, state: LedgerState) -> None
     update_partition = "ON CONFLICT DO UPDATE SET written_at = excluded.written_at"
     insert_rows("partitions (partition_time, written_at)", list(changes.partitions.items()), update_partition)
     insert_rows(f"wallets ({WALLET_COLUMNS})", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
-    insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.new_receipts.values())))
-    insert_rows(f"receipts ({RECEIPT_COLUMNS})", list(map(astuple, changes.settled_receipts)), UPDATE_RECEIPT)
+    insert_rows(f"receipts ({RECEIPT_COLUMNS})", [row.get_table_row() for row in changes.new_receipts.values()])
+    insert_rows(
+        f"receipts ({RECEIPT_COLUMNS})", [row.get_table_row() for row in changes.settled_receipts], UPDATE_RECEIPT
+    )
     insert_rows("earnings", changes.list_worker_increments(), f"ON CONFLICT {ADD_EARNINGS}")
     insert_rows("withdrawals", list(map(astuple, changes.withdrawals.values())), UPDATE_WITHDRAWALS)
     created_at = int(time.time())  # The column's default could differ between the two files.
