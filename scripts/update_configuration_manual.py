@@ -14,6 +14,7 @@ SECTION_STARTS = {
     "host": "Addresses",
     "tls_cert_file": "TLS",
     "cors_origins": "Connections",
+    "moderation_url": "Moderation",
     "member_retention_seconds": "Operation",
     "retention_seconds": "Journal and streams",
     "predictive_handoff": "Scheduling",

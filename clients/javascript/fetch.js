@@ -157,7 +157,7 @@ class Call {
           : this.#reader.read(this.#failover.hedgeAfterMs));
         this.#failover.recordProgress();
         this.#isStreaming = isEventStream(response);
-        this.#receipt = response.headers.get("X-Request-Id");
+        this.#receipt = this.#isStreaming ? response.headers.get("X-Request-Id") : null;
         return response;
       } catch (error) {
         if (error instanceof RefusalError) {

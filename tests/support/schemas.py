@@ -38,6 +38,7 @@ ROOT_TYPES = {
     "journal snapshot": "journal.storage.snapshot:Snapshot",
     "stream snapshot": "streams.segments.snapshots:_StreamSnapshot",
     "archived stream": "streams.state:ArchivedStream",
+    "receipt diagnosis": "protocol.diagnosis:StoredDiagnosis",
     "vocabulary file": "protocol.vocabulary:Vocabulary",
     "revocation file": "protocol.revocations:RevocationEntry",
 }
@@ -50,7 +51,10 @@ CONSTANTS = {
     "archive slot": "journal.archive.archive_file:_SLOT.format",
     "snapshot timing": "streams.segments.snapshots:_TIMING_FIELDS",
 }
-GATED_CHANGES = {}
+GATED_CHANGES = {
+    # Only the HTTP handlers raise it, so it is in no peer message.
+    "streams.messages.Refusal.code has the ungated addition 'content_policy_violation'": 2,
+}
 """By a message of `find_incompatibilities`, the cluster version from which the source writes that change."""
 _EXPANDING_STATEMENT = re.compile(r"\s*(CREATE (TABLE|INDEX|VIEW) (?!.*REFERENCES).*)?", re.DOTALL)
 

@@ -14,6 +14,8 @@ logger = logging.getLogger(__name__)
 
 def add_common_headers(request: Request, response: Response) -> Response:
     response.headers["X-Content-Type-Options"] = "nosniff"
+    if request.receipt:
+        response.headers["X-Request-Id"] = request.receipt
     response.headers.update(build_cors_headers(request))
     if (split := request.context.closed_connections).share and split.select_target():
         response.keeps_connection = False

@@ -9,6 +9,7 @@ encode_json = msgspec.json.Encoder().encode
 
 ERROR_STATUSES: dict[ErrorCode, int] = {
     "invalid": 400,
+    "content_policy_violation": 400,
     "unauthorized": 401,
     "insufficient_balance": 402,
     "not_found": 404,

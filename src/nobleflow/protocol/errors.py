@@ -15,6 +15,7 @@ ErrorCode = Literal[
     "overloaded",
     "concurrency_limit",
     "unavailable",
+    "content_policy_violation",
 ]
 
 LEDGER_OVERLOAD_MESSAGE = "the ledger is overloaded"

@@ -3,12 +3,13 @@
 import os
 import socket
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 from msgspec import Meta, field
 from msgspec.structs import force_setattr
 
 from nobleflow.cluster.load_balancing import DEFAULT_MIN_BUSY_RATIO
-from nobleflow.network.addresses import format_address, is_valid_host, normalize_origin, parse_address
+from nobleflow.network.addresses import format_address, is_loopback, is_valid_host, normalize_origin, parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.tls import require_tls_outside_loopback
 from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
@@ -92,6 +93,12 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The most worker connections of one process."""
     min_shedding_busy_ratio: Annotated[float, Meta(gt=0, le=1)] = DEFAULT_MIN_BUSY_RATIO
     """A process or router that is busier than this, and than the others, sends them clients and workers. 1 is never."""
+    moderation_url: str = ""
+    """The full URL of a service with OpenAI's moderation API, which must allow a prompt before any worker gets it."""
+    moderation_token_file: str = ""
+    """A file with that service's bearer token."""
+    moderation_timeout_seconds: Annotated[float, Meta(gt=0, le=5)] = 1.5
+    """The time after which a request without that service's verdict gets 503."""
     member_retention_seconds: Duration = 3600.0
     """The silence after which a router is forgotten, provided that three others are alive."""
     drain_delay_seconds: Annotated[float, Meta(ge=0)] = 0.0
@@ -131,6 +138,7 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
         self._validate_priority_wallets()
         self._validate_ports()
         self._validate_tls()
+        self._validate_moderation()
 
     def get_advertise_host(self) -> str:
         return self.advertise_host or self.host
@@ -153,6 +161,23 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
                 )
         if self.priority_wallet_ids and self.warm_standbys == "never":
             raise ConfigError("priority_wallet_ids must be empty with warm_standbys='never', which leaves no standby")
+
+    def _validate_moderation(self) -> None:
+        if not self.moderation_url:
+            if self.moderation_token_file:
+                raise ConfigError("moderation_token_file needs moderation_url")
+            return
+        try:
+            url = urlsplit(self.moderation_url)
+            host, is_valid = url.hostname or "", url.scheme in ("http", "https") and url.port != 0 and not url.username
+        except ValueError:
+            host, is_valid = "", False
+        if not (is_valid and is_valid_host(host)):
+            raise ConfigError("moderation_url must be an http:// or https:// URL with a host, and without a user name")
+        if url.scheme == "http" and not (self.allow_plaintext or is_loopback(host)):
+            raise ConfigError(
+                f"moderation_url has {host=}, so it needs https:// or, on a trusted network, allow_plaintext"
+            )
 
     def _validate_ports(self) -> None:
         ports = [self.port, self.worker_port, *range(self.peer_port, self.peer_port + self.processes)]

@@ -17,6 +17,7 @@ RELOADABLE_SETTINGS = (
     "request_timeout_seconds",
     "idle_timeout_seconds",
     "max_wallet_prompt_bytes",
+    "moderation_timeout_seconds",
     "log_level",
 )
 SHARED_LIMITS = ("max_request_bytes", "max_wallet_prompt_bytes", "resume_window_seconds", "retention_seconds")
@@ -36,6 +37,7 @@ def describe_shared_settings(config: RouterConfig, vocabularies: Mapping[str, Vo
     values: dict[str, object] = {name: getattr(config, name) for name in SHARED_LIMITS}
     values["cors_origins"] = sorted(set(config.cors_origins))
     values["priority_wallet_ids"] = sorted(set(config.priority_wallet_ids))
+    values["moderation_url"] = "set" if config.moderation_url else "unset"  # Each router may have its own service.
     values["models"] = sorted(model.name for model in config.models)
     for model in config.models:
         fields = asdict(model) | {"vocabulary": vocabularies[model.name].digest.hex()}

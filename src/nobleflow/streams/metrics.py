@@ -53,6 +53,8 @@ class StreamMetrics(Struct):
     """The same, for the streams that were handed off or interrupted."""
     first_token: Histogram = field(default_factory=Histogram)
     """The time from a stream's acceptance to its first token."""
+    denial_counts: dict[str, int] = {}
+    """Requests that found no slot, by model."""
 
     def count_accepted_stream(self) -> None:
         self.accepted_stream_count += 1

@@ -4,6 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.dataplane.batches import RunBatch
+from nobleflow.protocol.diagnosis import AdmissionPhases
 from nobleflow.protocol.streams import DoneReason, InterruptionReason, NewStream
 
 
@@ -30,6 +31,7 @@ class Accept(StreamRecord, tag=2):
     max_tokens: int
     """The amount that the ledger reserved."""
     accepted_at: float = 0.0
+    phases_ms: AdmissionPhases = (0, 0, 0, 0)
 
 
 class Reject(StreamRecord, tag=3):
@@ -111,6 +113,7 @@ class End(StreamRecord, tag=6):
     """The caller never got the receipt, so the settlement refunds the charge. Since journal format 5."""
     revoked_epochs: tuple[int, ...] = ()
     """All such epochs. They earn nothing even if their worker holds the last one with a valid credential."""
+    ended_at: float = 0.0
 
 
 REVOKED_EPOCHS_CLUSTER_VERSION = 2

@@ -58,6 +58,9 @@ class FleetClient:
         self._service = run.select_service()
         self._reader = self._service.create_stream(request, self)
 
+    def get_phases_ms(self):
+        return 0, 0
+
     def is_connected(self):
         return True
 

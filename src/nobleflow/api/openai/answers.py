@@ -54,6 +54,7 @@ async def wait_for_answer(request: Request, new_stream: NewStream, open_reader: 
     is_caller_lost = end.reason in ("cancelled", "abandoned") and not end.is_requested
     if new_stream.cancels_on_close and is_caller_lost and not end.token_count:
         raise RequestError("unavailable", "this router lost contact with the stream, which is not charged")
+    request.receipt = answer.info.receipt
     return answer
 
 
@@ -76,6 +77,7 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
 
 def build_early_end_error(request: Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
     """Return an error that the SDKs do not retry, because the cause is not a router's."""
+    request.receipt = info.receipt
     context_tokens = next((model.context_tokens for model in request.context.models if model.name == info.model), 0)
     if end.reason == "invalid_prompt" and end.prompt_token_count >= context_tokens > 0:
         message = f"the prompt has at least {end.prompt_token_count} tokens; receipt={info.receipt} is not charged"

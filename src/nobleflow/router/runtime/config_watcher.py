@@ -17,6 +17,7 @@ from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.config_changes import RELOADABLE_SETTINGS, list_changed_settings, merge_reloadable_settings
 from nobleflow.router.config_sources import build_config, read_config_file
+from nobleflow.router.runtime.moderation import read_moderation_token
 from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 
 _FileVersions = dict[str, tuple[int, ...] | None]
@@ -34,6 +35,7 @@ class ConfigState(Struct, frozen=True):
     """Why the present files are not applied."""
     restart_settings: list[str] = []
     """Those whose value in the file applies only after a restart."""
+    moderation_token: str = ""
 
 
 class ConfigWatcher:
@@ -45,7 +47,7 @@ class ConfigWatcher:
         self._loaded_versions: _FileVersions = {}
         """Of each file that the last attempt has read, from just before that read."""
         config, vocabularies, self._keys, _ = self._load_files()
-        self.state = ConfigState(config, vocabularies)
+        self.state = ConfigState(config, vocabularies, moderation_token=self._load_moderation_token(config))
         self._seen_versions = self._loaded_versions
         self._next_check_at = 0.0
         self._is_reload_requested = False
@@ -79,6 +81,7 @@ class ConfigWatcher:
 
     def _reload_files(self, *, is_requested: bool) -> None:
         loaded, vocabularies, keys, has_final_newline = self._load_files()
+        token = self._load_moderation_token(self.state.config)
         if self._read_versions() != self._loaded_versions:
             raise ConfigError("a file changed while it was read")
         config = merge_reloadable_settings(self.state.config, loaded)
@@ -94,7 +97,8 @@ class ConfigWatcher:
         if vocabularies != self.state.vocabularies and "models" not in changed_settings:
             changed_settings.append("models")
         self._keys = keys
-        self.state = ConfigState(config, vocabularies, restart_settings=list_changed_settings(config, loaded))
+        restart_settings = list_changed_settings(config, loaded)
+        self.state = ConfigState(config, vocabularies, restart_settings=restart_settings, moderation_token=token)
         logging.getLogger().setLevel(config.log_level.upper())
         logger.info("configuration reloaded", extra={"changed_settings": changed_settings})
         if self.state.restart_settings:
@@ -110,6 +114,10 @@ class ConfigWatcher:
         vocabularies = {model.name: read_model_vocabulary(model) for model in config.models}
         keys = set(_iterate_keys({name: values[name] for name in RELOADABLE_SETTINGS if name in values}))
         return config, vocabularies, keys, text.endswith("\n")
+
+    def _load_moderation_token(self, config: RouterConfig) -> str:
+        self._record_versions([config.moderation_token_file] if config.moderation_token_file else [])
+        return read_moderation_token(config)
 
     def _record_versions(self, paths: Sequence[str]) -> None:
         self._loaded_versions |= {path: _read_version(path) for path in paths}

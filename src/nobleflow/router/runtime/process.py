@@ -80,6 +80,7 @@ from nobleflow.router.runtime.garbage_collection import run_collections
 from nobleflow.router.runtime.huge_pages import maintain_huge_pages
 from nobleflow.router.runtime.ledger_progress import read_progress, store_progress
 from nobleflow.router.runtime.loop_monitor import LoopMonitor
+from nobleflow.router.runtime.moderation import create_moderator
 from nobleflow.router.runtime.retirement import announce_missing_members, restore_lost_processes, wait_for_retirement
 from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
@@ -187,6 +188,7 @@ class RouterProcess:
             models=config.models,
             cors_origins=config.cors_origins,
             priority_wallet_ids=frozenset(config.priority_wallet_ids),
+            moderator=create_moderator(config, config_channel.state.moderation_token, self._vocabularies),
             max_request_bytes=config.max_request_bytes,
             request_timeout_seconds=config.request_timeout_seconds,
             idle_timeout_seconds=config.idle_timeout_seconds,
@@ -300,6 +302,8 @@ class RouterProcess:
         has_finished_responses = await self._finish_responses()
         has_resigned = await self._resign(remaining_seconds)
         await self._api_server.stop()
+        if moderator := self._api_context.moderator:
+            await moderator.close()
         return 0 if has_finished_responses and has_resigned else 1
 
     async def _apply_config(self, state: ConfigState) -> None:
@@ -311,6 +315,8 @@ class RouterProcess:
         self._core.apply_config(config)
         self._api_context.models, self._api_context.cors_origins = config.models, config.cors_origins
         self._api_context.priority_wallet_ids = frozenset(config.priority_wallet_ids)
+        if moderator := self._api_context.moderator:
+            moderator.token, moderator.timeout_seconds = state.moderation_token, config.moderation_timeout_seconds
         self._api_server.set_limits(
             config.max_request_bytes, config.request_timeout_seconds, config.idle_timeout_seconds
         )

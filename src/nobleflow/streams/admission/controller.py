@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
 
+from nobleflow.protocol.diagnosis import AdmissionPhases, convert_to_milliseconds
 from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, RequestError
 from nobleflow.protocol.generation import CAPABILITIES_CLUSTER_VERSION
 from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
@@ -76,6 +77,11 @@ class _PendingRequest:
     step: _Step = _Step.HOLDING
     reserved_credits: int = 0
     is_from_queue: bool = False
+    held_at: float = 0.0
+
+    def measure_phases(self, now: float) -> AdmissionPhases:
+        queue_ms = convert_to_milliseconds(self.held_at - self.reader.created_at)
+        return *self.reader.sink.get_phases_ms(), queue_ms, convert_to_milliseconds(now - self.held_at)
 
 
 class Admission:
@@ -238,14 +244,14 @@ class Admission:
                 pending.request, pending.reader, has_waited=pending.has_waited, is_from_queue=pending.is_from_queue
             )
         elif pending.step is _Step.RESERVED:
-            self._fail_request(pending.reader, _describe_denial(pending.request.model))
+            self._fail_request(pending.reader, self._deny_slot(pending.request))
         else:
-            self._refuse_new_request(pending.request, pending.reader, _describe_denial(pending.request.model))
+            self._refuse_new_request(pending.request, pending.reader, self._deny_slot(pending.request))
 
     def handle_hold(self, receipt: str, now: float) -> None:
         pending = self.pending_requests[receipt]
         if pending.step is _Step.HOLDING:
-            pending.step = _Step.JOURNALING
+            pending.step, pending.held_at = _Step.JOURNALING, now
             pending.segment.append_record(pending.intent)
             if self._waitlist.queues:
                 self._waitlist.record_slot(pending.request, now)
@@ -315,7 +321,9 @@ class Admission:
                 pending.intent.stream_index, receipt, int(context.ledger.get_receipt_time()), pending.request
             )
             leader = pending.segment.accept_stream(opening, pending.reserved_credits)
-            leader.propose_acceptance(*slot, pending.reader.bind_stream(receipt, context.outbox.local_id, now), now)
+            phases_ms = pending.measure_phases(now)
+            subscription = pending.reader.bind_stream(receipt, context.outbox.local_id, now)
+            leader.propose_acceptance(*slot, subscription, phases_ms, now)
 
     # The wait for a slot.
 
@@ -328,7 +336,7 @@ class Admission:
         # An overloaded ledger's window must limit the lookups of refusals, and give each wallet its turn.
         is_ledger_busy = self._queue or self._context.ledger.get_latency_seconds() > _SLOW_LEDGER_SECONDS
         if is_ledger_busy or not self._waitlist.can_free_slot(request):
-            self._refuse_new_request(request, reader, _describe_denial(request.model))
+            self._refuse_new_request(request, reader, self._deny_slot(request))
         elif request.may_be_repeat and not is_from_queue and clock.monotonic() < deadline:
             self._find_key(request, reader, lambda: self._waitlist.add_request(waiting, clock.monotonic()))
         else:
@@ -338,10 +346,19 @@ class Admission:
         self._hold_slot(waiting.request, waiting.reader, has_waited=waiting.has_waited_for_credits, is_from_queue=True)
 
     def _refuse_waiting_request(self, waiting: WaitingRequest, retry_after_seconds: int) -> None:
-        error = _describe_denial(waiting.request.model, retry_after_seconds)
+        error = self._deny_slot(waiting.request, retry_after_seconds)
         self._refuse_new_request(waiting.request, waiting.reader, error)
 
     # Refusals.
+
+    def _deny_slot(self, request: NewStream, retry_after_seconds: int | None = None) -> RequestError:
+        model, directory = request.model, self._context.handoffs.directory
+        increment_count(self._context.metrics.denial_counts, model)
+        if directory.estimate_worker_count(directory.find_pool_key(request)):
+            message = f"no worker of {model=} has a free slot within the wallet's share"
+        else:
+            message = f"no worker of {model=} is connected"
+        return RequestError("overloaded", message, retry_after_seconds=retry_after_seconds)
 
     def _abort_request(self, pending: _PendingRequest) -> None:
         """An INTENT that is still on its way is rejected when it commits."""
@@ -403,8 +420,3 @@ def _describe_wallet_refusal(request: NewStream, refusal: ReserveStatus) -> Requ
         message = "the wallet's open streams, which may include an earlier attempt of this call, leave no room for it"
         return RequestError("concurrency_limit", message, retry_after_seconds=_BLOCKED_RETRY_DELAY_SECONDS)
     return RequestError(*_LEDGER_REFUSALS[refusal])
-
-
-def _describe_denial(model: str, retry_after_seconds: int | None = None) -> RequestError:
-    message = f"no worker of {model=} has a free slot within the wallet's share"
-    return RequestError("overloaded", message, retry_after_seconds=retry_after_seconds)

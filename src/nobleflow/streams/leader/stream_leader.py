@@ -11,6 +11,7 @@ from math import inf
 from msgspec.structs import replace
 
 from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.protocol.diagnosis import AdmissionPhases
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
@@ -126,11 +127,13 @@ class StreamLeader:
             self.advance_handoff(now)
         return True
 
-    def propose_acceptance(self, registry_id: ProcessId, offer: OfferSlot, subscription: Subscribe, now: float) -> None:
+    def propose_acceptance(
+        self, registry_id: ProcessId, offer: OfferSlot, subscription: Subscribe, phases_ms: AdmissionPhases, now: float
+    ) -> None:
         """Start a new stream with the slot of its admission and its local caller."""
         self._segment.append_record(self.state.opening, len(self.request.generation_request))
         accepted_at = self._segment.convert_to_unix_time(now)
-        self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at))
+        self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at, phases_ms))
         self._handoff.use_slot(registry_id, offer, now)
         defers_proof = offer.first_token_seconds >= _MIN_DEFERRAL_SECONDS and not self._caller.is_receipt_withheld
         self._subscriptions.add_caller(subscription, now, defers_proof=defers_proof)
@@ -306,6 +309,7 @@ class StreamLeader:
             revoked_epoch=self.state.epoch if self.state.epoch in revoked_epochs else 0,
             is_undelivered=self._caller.is_undelivered,
             revoked_epochs=revoked_epochs if lists_epochs else (),
+            ended_at=self._segment.convert_to_unix_time(self._context.clock.monotonic()),
         )
         self._segment.append_record(end)
 

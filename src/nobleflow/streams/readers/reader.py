@@ -82,6 +82,7 @@ class Reader:
         "_wallet_id",
         "cancels_on_close",
         "check_deletion",
+        "created_at",
         "is_caller",
         "is_closed",
         "is_non_streaming",
@@ -112,7 +113,8 @@ class Reader:
         """Set while the stream may have been deleted before the request arrived. The response starts only after it."""
         self._held_update: ReaderUpdate | None = None
         context.readers[self.reader_id] = self
-        context.start_deadlines[self] = context.clock.monotonic() + START_TIMEOUT_SECONDS
+        self.created_at = context.clock.monotonic()
+        context.start_deadlines[self] = self.created_at + START_TIMEOUT_SECONDS
 
     @property
     def _next_offset(self) -> int:

@@ -1,0 +1,126 @@
+"""Asks a service that speaks OpenAI's moderation API. Only routers that have one import it, because of aiohttp."""
+
+import asyncio
+import logging
+import ssl
+from collections import Counter
+from collections.abc import Callable, Mapping
+from typing import Annotated
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from nobleflow.api.moderation.prompt_text import render_prompt
+from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.vocabulary import Vocabulary
+
+MAX_PENDING_CALLS = 256
+"""Of one process. Each takes a descriptor of PUBLIC_RESERVED_DESCRIPTORS."""
+MAX_RESPONSE_BYTES = 1 << 20
+
+logger = logging.getLogger(__name__)
+
+
+class _Result(msgspec.Struct):
+    flagged: bool
+    categories: dict[str, bool | None] | None = None
+
+
+class _Verdict(msgspec.Struct):
+    results: Annotated[list[_Result], msgspec.Meta(min_length=1)]
+
+
+_decode_verdict = msgspec.json.Decoder(_Verdict).decode
+
+
+class ModerationClient:
+    """Implements Moderator. Create it in the event loop."""
+
+    def __init__(
+        self,
+        url: str,
+        *,
+        token: str,
+        timeout_seconds: float,
+        tls_context: ssl.SSLContext,
+        get_vocabularies: Callable[[], Mapping[str, Vocabulary]],
+    ) -> None:
+        self._url = url
+        self.token, self.timeout_seconds = token, timeout_seconds
+        self._get_vocabularies = get_vocabularies
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=MAX_PENDING_CALLS, ssl=tls_context),
+            headers={"Content-Type": "application/json"},
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+        self._pending_counts: Counter[str] = Counter()
+        """By wallet."""
+        self._is_failing = False
+        self.outcome_counts: Counter[str] = Counter()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def check_prompt(self, request: NewStream, max_text_bytes: int) -> None:
+        # A wallet gets at most as many calls as remain free, so it cannot use up those of the others.
+        if self._pending_counts[request.wallet_id] >= MAX_PENDING_CALLS - self._pending_counts.total():
+            self.outcome_counts["overloaded"] += 1
+            raise RequestError("overloaded", "too many of the wallet's prompts are waiting for moderation")
+        if (vocabulary := self._get_vocabularies().get(request.model)) is None:
+            raise RequestError("unavailable", f"model={request.model!r} has just been removed from this router")
+        text = render_prompt(request.generation_request, vocabulary, max_text_bytes)
+        wallet_count = Counter([request.wallet_id])
+        self._pending_counts += wallet_count
+        try:
+            async with asyncio.timeout(self.timeout_seconds):
+                verdict = await self._fetch_verdict(request, text)
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            self._record_failure(error)
+            raise RequestError("unavailable", "the moderation service gave no verdict on the prompt") from None
+        finally:
+            self._pending_counts -= wallet_count
+        if self._is_failing:
+            self._is_failing = False
+            logger.info("moderation service answers again")
+        flagged_results = [result for result in verdict.results if result.flagged]
+        self.outcome_counts["flagged" if flagged_results else "allowed"] += 1
+        if flagged_results:
+            names = {name for result in flagged_results for name, is_set in (result.categories or {}).items() if is_set}
+            categories = ", ".join(sorted(names)) or "unspecified"
+            fields = {"wallet_id": request.wallet_id, "key_id": request.key_id, "categories": categories}
+            logger.info("prompt flagged", extra=fields)
+            raise RequestError("content_policy_violation", f"moderation has flagged the prompt: {categories=}")
+
+    async def _fetch_verdict(self, request: NewStream, text: str) -> _Verdict:
+        body = msgspec.json.encode({"input": text})
+        headers = {
+            "Nobleflow-Wallet-Id": request.wallet_id,
+            "Nobleflow-Key-Id": request.key_id,
+            "Nobleflow-Model": quote(request.model),
+            **({"Authorization": f"Bearer {self.token}"} if self.token else {}),
+        }
+        try:
+            return await self._send_request(body, headers)
+        except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError, aiohttp.ClientConnectionResetError):
+            # The service may have closed an idle connection just as it was reused, and aiohttp repeats no POST.
+            return await self._send_request(body, headers)
+
+    async def _send_request(self, body: bytes, headers: dict[str, str]) -> _Verdict:
+        async with self._session.post(self._url, data=body, headers=headers, allow_redirects=False) as response:
+            if response.status != 200:
+                raise ValueError(f"status={response.status} must be 200")
+            content = bytearray()
+            async for chunk in response.content.iter_any():
+                content += chunk
+                if len(content) > MAX_RESPONSE_BYTES:
+                    raise ValueError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
+        return _decode_verdict(content)
+
+    def _record_failure(self, error: Exception) -> None:
+        self.outcome_counts["failed"] += 1
+        if not self._is_failing:
+            self._is_failing = True
+            reason = str(error) or f"no response within moderation_timeout_seconds={self.timeout_seconds}"
+            logger.warning("moderation service failed", extra={"reason": reason})
