@@ -33,6 +33,7 @@ class PacedGenerator:
         )
         self.step_count = 0
         self.step_end_time = 0.0
+        self.cache = None
         self._tasks: dict[Job, asyncio.Task[None]] = {}
 
     def start(self, listener: GeneratorListener) -> None:

@@ -24,7 +24,7 @@ from nobleflow.protocol.worker import (
 )
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.simulated import SimulatedGenerator
-from nobleflow.worker.simulated_cache import ContextCache
+from nobleflow.worker.simulated_cache import SimulatedCache
 from tests.unit.worker.support import FakeConnection
 
 
@@ -46,7 +46,9 @@ class ScriptedWorker:
         self._connection = None
         speeds = self._random.uniform(500, 4000), self._random.uniform(5, 200)
         slot_count, extra_slots = (2, {"extra_sequence_count": 3}) if has_cache else (4, {"standby_slot_count": 1})
-        cache = ContextCache(host_token_count=3000, save_tokens_per_second=9000, restore_tokens_per_second=20_000)
+        cache = SimulatedCache(
+            host_token_count=3000, save_tokens_per_second=9000, restore_tokens_per_second=20_000, clock=self
+        )
         shared = {"clock": self, "timers": self._timers}
         self._generator = (LendingGenerator if offloads else PlainGenerator)(
             GeneratorProfile(
@@ -106,7 +108,7 @@ class ScriptedWorker:
         if not connection.is_closed:
             connection.open()
             self._connection = connection
-            connection.deliver(Welcome("worker-1", connection.url, []))
+            connection.deliver(Welcome("worker-1", connection.url, [], reads_cache_reports=True))
             self._timers.call_later(self._random.uniform(0.05, 0.5), self._reattach_jobs)
 
     def _reattach_jobs(self):
@@ -128,7 +130,9 @@ class ScriptedWorker:
         request = GenerationRequest(prompt_token_ids=[7] * random.randint(1, 1500), ignore_eos=True)
         receipt, is_standby = f"job-{random.getrandbits(32)}", random.random() < 0.2
         self._connection.deliver(
-            Prepare(receipt, msgspec.Raw(encode_frame(request)), random.randint(1, 400), [], 0.2, is_standby, b"scope")
+            Prepare(
+                receipt, msgspec.Raw(encode_frame(request)), random.randint(1, 400), [], 0.2, is_standby, b"scope", 0.9
+            )
         )
         if not is_standby:
             self._connection.deliver(Assign(receipt, 1, 0, [], 0))

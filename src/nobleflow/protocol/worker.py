@@ -26,6 +26,10 @@ MAX_JOBS = 256
 MAX_RUN_TOKENS = 255
 MAX_CLAIMS_PER_SECOND = 20
 MAX_CLAIM_BURST = MAX_JOBS
+CONTEXT_CACHE = "context_cache"
+"""The capability of a worker that sends `CacheReport` and obeys `Forget`. No stream requires it."""
+MAX_CACHE_ENTRIES = 256
+MAX_CACHE_ENTRY_AGE_SECONDS = 1800.0
 
 PING_INTERVAL_SECONDS = 0.5
 ROUTER_TIMEOUT_SECONDS = 1.2
@@ -99,6 +103,8 @@ class Accepted(Frame, tag="accepted"):
     prompt_token_count: Count
     cached_token_count: Count = 0
     """The context's leading tokens that need no prefill."""
+    copy_seconds: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    """The predicted time to save and restore contexts before the prefill starts."""
 
 
 class Refused(Frame, tag="refused"):
@@ -168,7 +174,20 @@ class Claim(Frame, tag="claim"):
     epoch: Count
 
 
-ControlFrame = Hello | Accepted | Refused | Preparing | Notice | Moved | Claim
+class CachedContext(Frame):
+    receipt: Name
+    """Of the job that left it."""
+    token_count: Count
+
+
+class CacheReport(Frame, tag="cache"):
+    """The changes of the worker's cache. A connection's first report lists all entries."""
+
+    added: Annotated[list[CachedContext], Meta(max_length=MAX_CACHE_ENTRIES)]
+    removed_receipts: Annotated[list[Name], Meta(max_length=MAX_CACHE_ENTRIES)]
+
+
+ControlFrame = Hello | Accepted | Refused | Preparing | Notice | Moved | Claim | CacheReport
 WorkerFrame = ControlFrame | Report
 
 
@@ -184,6 +203,7 @@ class Welcome(Frame, tag="welcome"):
     """Another router, to which the worker may keep an idle connection."""
     reads_preparing: bool = False
     """A router of an earlier release would close the connection for a `Preparing`."""
+    reads_cache_reports: bool = False
 
 
 class SendWindow(Frame):
@@ -220,6 +240,8 @@ class Prepare(Frame, tag="prepare"):
     """The job may take a standby slot, and its prefill yields to that of other jobs until it decodes."""
     cache_scope: bytes = b""
     """A prompt cache may be reused only between jobs of one scope. The empty scope shares nothing."""
+    reuse_probability: float = 0.0
+    """That a later request continues this context, and reaches a router that knows of its entry."""
 
 
 class Extend(Frame, tag="extend"):
@@ -252,6 +274,12 @@ class Stop(Frame, tag="stop"):
     """Delete the job: its stream ended, it was replaced, or it is no longer needed as a standby."""
 
     receipt: str
+
+
+class Forget(Frame, tag="forget"):
+    """Erase these reported entries from the cache, because their responses were deleted."""
+
+    receipts: list[str]
 
 
 class Move(Frame, tag="move"):
@@ -297,7 +325,7 @@ class Rejected(Frame, tag="rejected"):
     """Set if the model or the fingerprint of Hello is the cause."""
 
 
-RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Move | ClaimResult | Earnings | Rejected
+RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Forget | Move | ClaimResult | Earnings | Rejected
 
 REPORT_TAG = 0
 """The first byte of a report. No MessagePack array begins with it."""

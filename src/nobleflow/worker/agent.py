@@ -8,6 +8,7 @@ import msgspec
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, GenerationRequest
 from nobleflow.protocol.worker import (
+    CONTEXT_CACHE,
     MAX_JOBS,
     PROTOCOL_VERSION,
     Accepted,
@@ -15,6 +16,7 @@ from nobleflow.protocol.worker import (
     ClaimResult,
     Earnings,
     Extend,
+    Forget,
     Hello,
     Notice,
     Ping,
@@ -27,6 +29,7 @@ from nobleflow.protocol.worker import (
     Welcome,
     is_long_request,
 )
+from nobleflow.worker.cache_reports import CacheReporter
 from nobleflow.worker.claims import ClaimTracker
 from nobleflow.worker.interface import Dialer, Generator, Timer, Timers, WorkerObserver
 from nobleflow.worker.job import Job
@@ -73,6 +76,7 @@ class WorkerAgent:
             self._link.send, generator.is_preparing_job, self.handle_harmful_job, clock, timers
         )
         self._expiry_timer: Timer | None = None
+        self._cache_reporter = CacheReporter(generator.cache, self._link.send, timers) if generator.cache else None
 
     @property
     def is_connected(self) -> bool:
@@ -106,6 +110,8 @@ class WorkerAgent:
             self._remove_job(job)
         self._reporter.close()
         self._claims.close()
+        if self._cache_reporter:
+            self._cache_reporter.close()
         self._cancel_expiry()
 
     # GeneratorListener
@@ -113,7 +119,9 @@ class WorkerAgent:
     def handle_job_accepted(self, job: Job) -> None:
         job.is_accepted = True
         self._preparations.remove_job(job)
-        self._link.send(Accepted(job.receipt, job.handle, job.prompt_token_count, job.prefill_position))
+        self._link.send(
+            Accepted(job.receipt, job.handle, job.prompt_token_count, job.prefill_position, job.copy_seconds)
+        )
 
     def handle_job_failed(self, job: Job, reason: RefusalReason) -> None:
         self._link.send(Refused(job.receipt, reason, job.prompt_token_count))
@@ -151,7 +159,7 @@ class WorkerAgent:
             profile.standby_slot_count,
             outlasts_refusals=True,
             answers_stopped_jobs=True,
-            capabilities=profile.capabilities,
+            capabilities=(*profile.capabilities, CONTEXT_CACHE) if self._cache_reporter else profile.capabilities,
             extra_sequence_count=profile.extra_sequence_count,
             shared_context_tokens=profile.shared_context_tokens,
         )
@@ -162,6 +170,8 @@ class WorkerAgent:
         if self.is_departing:
             self._link.send(Notice())
         self._reporter.start_connection()
+        if self._cache_reporter:
+            self._cache_reporter.start_connection(router_reads_reports=welcome.reads_cache_reports)
         self._observer.handle_connected(url, welcome)
 
     def handle_disconnected(self, reason: str) -> None:
@@ -194,6 +204,8 @@ class WorkerAgent:
             self._remove_job(self.jobs[frame.receipt])
         elif isinstance(frame, ClaimResult):
             self._claims.handle_result(frame)
+        elif isinstance(frame, Forget) and self._generator.cache:
+            self._generator.cache.remove_entries(frame.receipts)
         elif isinstance(frame, Earnings):
             self._observer.handle_earnings(frame)
         elif isinstance(frame, Rejected):
@@ -215,6 +227,7 @@ class WorkerAgent:
             handle = next(handle for handle in range(MAX_JOBS) if handle not in used_handles)
             job = Job(frame.receipt, handle, request, frame.max_tokens, frame.prefix_token_ids)
             job.max_chunk_seconds, job.cache_scope = frame.max_chunk_seconds, frame.cache_scope
+            job.reuse_probability = frame.reuse_probability
             job.is_standby = job.may_use_standby_slot = frame.is_standby
             job.request_bytes, job.has_long_request = len(frame.request), is_long_request(frame.request)
             self.jobs[job.receipt] = job

@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from nobleflow.protocol.worker import ClaimStatus, Earnings, RefusalReason, ServedModel, Welcome
+from nobleflow.worker.context_cache import ContextCache
 from nobleflow.worker.job import Job
 
 TIMER_RESOLUTION_SECONDS = 0.002
@@ -105,6 +106,8 @@ class Generator(Protocol):
     step_count: int
     step_end_time: float
     """The predicted monotonic time at which the running step ends; 0 if none runs."""
+    cache: ContextCache | None
+    """The agent reports its entries, and removes those that expire or whose response is deleted."""
 
     def start(self, listener: GeneratorListener) -> None: ...
 

@@ -18,6 +18,7 @@ class Job:
     max_chunk_seconds: float = 0.0
     """The longest prefill chunk while other jobs decode; 0 is no limit."""
     cache_scope: bytes = b""
+    reuse_probability: float = 0.0
     is_standby: bool = False
     """Its prefill yields to that of other jobs."""
     may_use_standby_slot: bool = False
@@ -30,6 +31,8 @@ class Job:
     # Written by the generator.
     prompt_token_count: int = 0
     prefill_position: int = 0
+    copy_seconds: float = 0.0
+    """The predicted saves and restores before its prefill."""
     token_ids: list[int] = field(default_factory=list)
     """The tokens that follow the prefix."""
     finish_reason: FinishReason | None = None

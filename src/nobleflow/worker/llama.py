@@ -15,6 +15,7 @@ import msgspec
 from llguidance import LLTokenizer
 
 from nobleflow.protocol.worker import compute_tokenization_timeout
+from nobleflow.worker.context_cache import ContextCache
 from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, TokenMask
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
@@ -57,6 +58,7 @@ class LlamaGenerator:
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
+        self.cache: ContextCache | None = None
         self._client = client
         self._sampler = sampler
         self._tokenizer = tokenizer

@@ -9,7 +9,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work, count_prefill_tokens
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
-from nobleflow.worker.simulated_cache import CacheHit, ContextCache
+from nobleflow.worker.simulated_cache import SimulatedCache, SimulatedHit
 from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
 
 BATCH_COST_RATIO = 0.15
@@ -42,7 +42,7 @@ class SimulatedJob:
     chunk_count: int = 0
     chunked_token_count: int = 0
     """The tokens of the current prefill so far, and the chunks that they would need without a time limit."""
-    cache_hit: CacheHit | None = None
+    cache_hit: SimulatedHit | None = None
     """None if the generator has no cache."""
     pending_copy_seconds: float = 0.0
     copy_seconds: float = 0.0
@@ -76,7 +76,7 @@ class SimulatedGenerator:
         random: Random,
         get_answer_length: Callable[[GenerationRequest], int] = get_default_answer_length,
         record_job: Callable[[SimulatedJob], None] = lambda _: None,
-        cache: ContextCache | None = None,
+        cache: SimulatedCache | None = None,
     ) -> None:
         """`get_answer_length` must depend on the prompt alone. `record_job` receives each job when it is removed."""
         self.profile = profile
@@ -90,6 +90,7 @@ class SimulatedGenerator:
         self._get_answer_length = get_answer_length
         self._record_job = record_job
         self._cache = cache
+        self.cache = cache.contexts if cache else None
         self._listener: GeneratorListener
         self._jobs: dict[Job, SimulatedJob] = {}
         self._prefilling: list[SimulatedJob] = []
@@ -128,7 +129,9 @@ class SimulatedGenerator:
         if state in self._decoding and not (job.decodes and job.token_ids):
             self._decoding.remove(state)
         if job.token_ids or job.finish_reason:
-            if job.decodes and not job.finish_reason and state not in self._decoding:
+            if self._cache is not None and not job.holds_slot:
+                self._leave_entry(self._cache, state)
+            elif job.decodes and not job.finish_reason and state not in self._decoding:
                 self._decoding.append(state)
                 self._start_if_idle()
             return
@@ -146,7 +149,7 @@ class SimulatedGenerator:
         if job not in self._jobs:
             return
         if self._cache is not None:
-            self._leave_entries(self._cache, removed_job=job)
+            self._leave_entry(self._cache, self._jobs[job])
         state = self._jobs.pop(job)
         for states in (self._prefilling, self._decoding):
             if state in states:
@@ -174,23 +177,25 @@ class SimulatedGenerator:
             self._due_time = max(self._due_time, now)
             self._timer = self._timers.call_later(self._due_time - now, self._complete_step)
 
-    def _add_job_with_cache(self, cache: ContextCache, state: SimulatedJob) -> None:
-        self._leave_entries(cache)
+    def _add_job_with_cache(self, cache: SimulatedCache, state: SimulatedJob) -> None:
         self._jobs[state.job] = state
         state.cache_hit = cache.take_hit(state.job)
         state.job.prefill_position = state.cache_hit.token_count
-        cache.displace_entries(self._count_idle_slots())
-        state.pending_copy_seconds = cache.take_save_seconds() + state.cache_hit.restore_seconds
+        self._displace_entries(cache, state.job)
+        state.pending_copy_seconds = cache.take_save_seconds(self.slowdown_factor) + state.cache_hit.restore_seconds
+        state.job.copy_seconds = state.pending_copy_seconds
 
-    def _leave_entries(self, cache: ContextCache, removed_job: Job | None = None) -> None:
-        """A finished job frees its slot before it is removed. Nothing observes the cache between two of these calls."""
-        states = [state for state in self._jobs.values() if not state.job.holds_slot]
-        states.sort(key=lambda state: state.emit_times[-1:])
-        for state in states if removed_job is None else [*states, self._jobs[removed_job]]:
-            if not state.has_left_entry:
-                state.has_left_entry = True
-                cache.add_entry(state.job)
-        cache.displace_entries(self._count_idle_slots())
+    def _leave_entry(self, cache: SimulatedCache, state: SimulatedJob) -> None:
+        if not state.has_left_entry:
+            state.has_left_entry = True
+            cache.add_entry(state.job)
+            self._displace_entries(cache, None)
+
+    def _displace_entries(self, cache: SimulatedCache, new_job: Job | None) -> None:
+        speed, is_decoding = self.profile.prefill_tokens_per_second, bool(self._decoding)
+        cache.displace_entries(
+            self._count_idle_slots(), new_job, prefill_tokens_per_second=speed, is_decoding=is_decoding
+        )
 
     def _count_idle_slots(self) -> int:
         jobs = [job for job, state in self._jobs.items() if not state.has_left_entry]
@@ -306,7 +311,10 @@ class SimulatedGenerator:
                 job.finish_reason = "length" if is_at_limit else "stop"
                 has_finished_job = True
         if has_finished_job:
-            self._decoding = [state for state in self._decoding if state.remaining_token_ids]
+            states, self._decoding = self._decoding, [state for state in self._decoding if state.remaining_token_ids]
+            for state in states:
+                if self._cache is not None and not state.job.holds_slot:
+                    self._leave_entry(self._cache, state)
         if self._decoding or self._prefilling:
             self._start_step(self._due_time if now - self._due_time < MAX_CATCH_UP_SECONDS else now, now)
         else:

@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+import zlib
 
 import msgspec
 
@@ -20,6 +21,18 @@ def count_prompt_tokens(request: GenerationRequest) -> int:
     if request.prompt_token_ids:
         return len(request.prompt_token_ids)
     return sum(4 + len(message.content) // 4 for message in request.messages or ())
+
+
+def tokenize_prompt(request: GenerationRequest) -> list[int]:
+    """Return `count_prompt_tokens` ids that only the cache compares. An answer's text never gives its own ids."""
+    token_ids = list(request.prompt_token_ids or ())
+    for message in request.messages or ():
+        text = message.content
+        pieces = [text[start : start + 4] for start in range(0, len(text), 4)]
+        if len(text) % 4 == 0:
+            pieces.append("")
+        token_ids += (zlib.crc32(piece.encode()) for piece in (*[message.role] * 3, *pieces))
+    return token_ids
 
 
 def get_default_answer_length(request: GenerationRequest) -> int:

@@ -97,11 +97,11 @@ class FakeConnection:
         self.is_open = True
         self.listener.handle_open()
 
-    def welcome(self, *, router_urls=(), hold_seconds=0.0, reads_preparing=False):
+    def welcome(self, *, router_urls=(), hold_seconds=0.0, **welcome_fields):
         """Complete the handshake, then send Ping regularly until `is_silent` is set."""
         if not self.is_open:
             self.open()
-        self.deliver(Welcome("worker-1", self.url, list(router_urls), reads_preparing=reads_preparing))
+        self.deliver(Welcome("worker-1", self.url, list(router_urls), **welcome_fields))
         sequences = itertools.count(1)
 
         def send_ping():

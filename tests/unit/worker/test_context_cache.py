@@ -6,35 +6,45 @@ from random import Random
 import pytest
 
 from nobleflow.protocol.generation import GenerationRequest
-from nobleflow.protocol.worker import Accepted, Assign, Refused, Stop
+from nobleflow.protocol.worker import (
+    MAX_CACHE_ENTRY_AGE_SECONDS,
+    Accepted,
+    Assign,
+    CachedContext,
+    CacheReport,
+    Forget,
+    Refused,
+    Stop,
+)
 from nobleflow.worker.agent import WorkerAgent
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.simulated import SimulatedGenerator, get_prefill_seconds
-from nobleflow.worker.simulated_cache import ContextCache
+from nobleflow.worker.simulated_cache import SimulatedCache
 from tests.unit.worker.support import FakeConnection, VirtualTime
 
-SAVE_SPEED, RESTORE_SPEED = 500, 2000
+SAVE_SPEED, RESTORE_SPEED = 10_000, 20_000
 
 
 class CachingWorker:
     """Prefills 1,000 tokens/s and decodes 40 tokens/s. Each slot has memory for 1,000 tokens."""
 
-    def __init__(self, *, slot_count=1, host_token_count=10_000, extra_sequence_count=0):
+    def __init__(self, *, slot_count=1, host_token_count=10_000, extra_sequence_count=0, save_speed=SAVE_SPEED):
         self.time, self.records = VirtualTime(), {}
         shared = {"clock": self.time, "timers": self.time, "random": Random(1)}
-        generator = SimulatedGenerator(
+        self.generator = generator = SimulatedGenerator(
             GeneratorProfile("model", "", slot_count, 1000.0, 40.0, 512, 0, extra_sequence_count, 1000 * slot_count),
             record_job=lambda state: self.records.__setitem__(state.job.receipt, state),
-            cache=ContextCache(
+            cache=SimulatedCache(
                 host_token_count=host_token_count,
-                save_tokens_per_second=SAVE_SPEED,
+                save_tokens_per_second=save_speed,
+                clock=self.time,
                 restore_tokens_per_second=RESTORE_SPEED,
             ),
             **shared,
         )
         self.agent = WorkerAgent(generator, router_urls=["ws://a"], dialer=self, **shared)
         self.agent.start()
-        self.router.welcome()
+        self.router.welcome(reads_cache_reports=True)
 
     def dial(self, url, listener):
         self.router = FakeConnection(url, listener, self.time)
@@ -42,6 +52,7 @@ class CachingWorker:
 
     def start_job(self, receipt, prompt, *, scope=b"alice", max_tokens=11, **options):
         request = GenerationRequest(prompt_token_ids=prompt, ignore_eos=True)
+        options.setdefault("reuse_probability", 0.5)
         self.router.start_job(receipt, request=request, max_tokens=max_tokens, cache_scope=scope, **options)
 
     def stop_job(self, receipt):
@@ -152,15 +163,89 @@ def test_handoff_reuses_the_prompt_and_the_delivered_prefix():
 
 
 def test_copy_is_one_step_that_no_chunk_limit_shortens():
-    worker = CachingWorker(slot_count=2)
-    worker.run_job("first", [1] * 490)
+    worker = CachingWorker(slot_count=2, save_speed=3000)
+    worker.run_job("first", [1] * 490, reuse_probability=1.0)
     worker.start_job("running", [2] * 10, scope=b"bob", max_tokens=400)
     worker.time.advance(1)
     worker.run_job("other", [3] * 10, scope=b"carol", max_chunk_seconds=0.1)
     times = worker.stop_job("running").emit_times
     gaps = sorted(later - earlier for earlier, later in pairwise(times))
-    assert gaps[-1] == pytest.approx(1 / 40 + 500 / SAVE_SPEED)
+    assert gaps[-1] == pytest.approx(1 / 40 + 500 / 3000)
     assert gaps[-2] < 0.1
+
+
+@pytest.mark.parametrize(
+    ("save_speed", "reuse_probability", "is_saved"), [(10_000, 0.5, True), (2000, 0.5, False), (10_000, 0.1, False)]
+)
+def test_entry_is_saved_only_if_the_expected_gain_exceeds_the_cost(save_speed, reuse_probability, is_saved):
+    worker = CachingWorker(save_speed=save_speed)
+    first = worker.run_job("first", [1] * 90, reuse_probability=reuse_probability)
+    assert (worker.run_job("other", [2] * 40, scope=b"bob").copy_seconds > 0) == is_saved
+    assert worker.run_job("second", build_next_prompt(first)).cache_hit.token_count == 100 * is_saved
+
+
+@pytest.mark.parametrize(("token_count", "save_speed"), [(990, 4000), (7990, 10_000)])
+@pytest.mark.parametrize("is_decoding", [False, True])
+def test_long_save_is_omitted_while_it_would_stall_other_jobs(token_count, save_speed, is_decoding):
+    worker = CachingWorker(slot_count=1 + is_decoding, save_speed=save_speed)
+    worker.start_job("first", [1] * token_count)
+    worker.time.advance(20)
+    if is_decoding:
+        worker.start_job("running", [2] * 10, scope=b"bob", max_tokens=400)
+        worker.time.advance(1)
+    assert (worker.run_job("other", [3] * 10, scope=b"carol").copy_seconds > 0) != is_decoding
+
+
+def test_slow_saves_stop_until_their_measurement_expires():
+    worker = CachingWorker()
+    worker.run_job("first", [1] * 90)
+    worker.generator.slowdown_factor = 10
+    assert worker.run_job("second", [2] * 90).copy_seconds > 0
+    worker.generator.slowdown_factor = 1
+    assert worker.run_job("third", [3] * 90).copy_seconds == 0
+    worker.time.advance(600)
+    assert worker.run_job("fourth", [4] * 90).copy_seconds > 0
+
+
+def test_handoff_waits_for_no_save_and_a_standbys_context_is_not_saved():
+    worker = CachingWorker()
+    worker.run_job("first", [1] * 90)
+    assert worker.run_job("handoff", [2] * 90, prefix=[5]).copy_seconds == 0
+    worker.router.prepare("standby", is_standby=True, cache_scope=b"bob", reuse_probability=1.0)
+    worker.time.advance(1)
+    assert worker.stop_job("standby").copy_seconds > 0
+    assert worker.run_job("other", [3] * 90).copy_seconds == 0
+
+
+def test_reports_follow_additions_hits_evictions_deletions_and_expiry():
+    worker = CachingWorker(host_token_count=150)
+    first = worker.run_job("first", [1] * 90)
+    worker.run_job("second", build_next_prompt(first))
+    worker.run_job("third", [3] * 90)
+    worker.run_job("fourth", [4] * 90)
+    worker.router.deliver(Forget(["third", "unknown"]))
+    worker.time.advance(MAX_CACHE_ENTRY_AGE_SECONDS + 10)
+    assert worker.router.list_frames(CacheReport) == [
+        CacheReport([CachedContext("first", 100)], []),
+        CacheReport([], ["first"]),
+        CacheReport([CachedContext("second", 130)], []),
+        CacheReport([CachedContext("third", 100)], []),
+        CacheReport([], ["second"]),
+        CacheReport([CachedContext("fourth", 100)], []),
+        CacheReport([], ["third"]),
+        CacheReport([], ["fourth"]),
+    ]
+
+
+@pytest.mark.parametrize("reads_cache_reports", [False, True])
+def test_new_connection_gets_all_entries_if_its_router_reads_them(reads_cache_reports):
+    worker = CachingWorker()
+    worker.run_job("first", [1] * 90)
+    worker.router.disconnect()
+    worker.router.welcome(reads_cache_reports=reads_cache_reports)
+    worker.time.advance(0.1)
+    expected_reports = [CacheReport([CachedContext("first", 100)], [])] * reads_cache_reports
+    assert worker.router.list_frames(CacheReport) == expected_reports
 
 
 def test_entry_of_an_extra_sequence_has_no_slot_and_the_next_job_pays_for_saving_it():

@@ -18,7 +18,7 @@ from nobleflow.protocol.credentials import compute_max_slots, sign_worker_creden
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.job import Job
-from nobleflow.worker.simulated_cache import ContextCache
+from nobleflow.worker.simulated_cache import SimulatedCache
 
 PLAIN_WORKER_PERIOD = 200
 """One worker in this many offloads nothing, so the product's code sends all of its frames."""
@@ -104,14 +104,15 @@ class SimulatedWorker:
         self._agent.tokenizes_messages = context.settings.api != "native"
         self._agent.start()
 
-    def _create_cache(self) -> ContextCache | None:
+    def _create_cache(self) -> SimulatedCache | None:
         settings = self._context.settings
         if (speeds := settings.workload.fleet.cache) is None:
             return None
-        return ContextCache(
+        return SimulatedCache(
             host_token_count=self._plan.worker_class.cache_tokens,
             save_tokens_per_second=speeds.save_tokens_per_s,
             restore_tokens_per_second=speeds.restore_tokens_per_s,
+            clock=time,
             retokenize_answer=retokenize_answer if settings.api != "native" else None,
         )
 
