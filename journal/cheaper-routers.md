@@ -49,3 +49,18 @@ ticks, and a review of the 75 ms for which [entries stand in for heartbeats](cel
 
 One segment saves 8 to 9%, but the median stall after the kill is 0.17 to 0.19 s longer, probably because one survivor takes over everything. These are only two runs each. They agree with
 [the earlier three clusters](cells.md), and not with a prototype's single pair, which had a p99 of 0.76 s against 1.0. Two followers need a faster takeover first, which [followed](two-followers.md).
+
+## The storm on 16 routers
+`storm-with-router-crash` with TLS on 16 routers of one process, at `--scale 0.18 --duration 82`, alternately on a quiet 32-core machine. The seeds were 5101 to 5103.
+No run had a violation. The third run of 0.4.0 was invalid, and only its CPU time is given.
+
+| | 0.4.0 (e4e7ab18) | 1462663f |
+|---|---|---|
+| µs per token | 27.9; 23.9; 27.2 | 21.0; 19.7; 19.4 |
+| Added latency p99, ms | 137; 120 | 124; 121; 121 |
+| The killed router's streams, stall p50 / p99, s | 0.70 / 0.90; 0.53 / 0.83 | 0.84 / **1.30**; 0.58 / 0.76; 0.70 / 0.88 |
+| Storm stall p99, s | 0.98; 1.02 | **1.17**; 0.97; 0.82 |
+| First token p99, s | 2.63 to 2.69 | **2.80 to 2.92** |
+| Mean answer, s | 16.2 | **16.9** |
+
+So the two valid pairs cost 0.75 and 0.82 of 0.4.0. The slower first tokens and answers probably come from the [retuned placement](placement-retuning.md), which that commit also has.
