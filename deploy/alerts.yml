@@ -101,6 +101,27 @@ groups:
         annotations:
           summary: "Over 5 requests are refused with 429 for every 100 accepted."
           runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowModelDown
+        expr: sum by (model) (nobleflow_pool_workers) == 0 and max by (model) (nobleflow_pool_has_had_workers) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.model }} has lost all its workers."
+          runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowModelFull
+        expr: sum by (model) (avg_over_time(nobleflow_pool_spare_slots[5m])) < 0.05 * sum by (model) (nobleflow_pool_slots) and sum by (model) (rate(nobleflow_pool_denials_total[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.model }} has under 5% of its slots to spare, and refuses requests."
+          runbook: docs/runbook.md#workers-are-scarce
+      - alert: NobleflowModerationFailing
+        expr: sum by (instance) (rate(nobleflow_moderation_checks_total{outcome=~"failed|overloaded"}[2m])) > 0.01 * sum by (instance) (rate(nobleflow_moderation_checks_total[2m]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} gets no verdict for over 1% of the prompts, and refuses them."
+          runbook: docs/runbook.md#the-moderation-service-fails
       - alert: NobleflowRouterSaturated
         expr: rate(nobleflow_process_cpu_seconds_total[5m]) > 0.85
         for: 5m

@@ -140,7 +140,7 @@ async def test_small_wallet_is_named_as_the_cause(cluster: LocalCluster) -> None
 
 
 async def test_operator_view_warns_of_a_lost_ledger_and_lost_routers(cluster: LocalCluster) -> None:
-    assert await run_page(cluster, "operatorWarnings") == ["unknown"] * 3
+    assert await run_page(cluster, "operatorWarnings") == ["unknown"] * 4  # The model and the routers.
 
 
 async def test_selection_and_conversation_stay_and_late_charge_appears(cluster: LocalCluster, wallet: Wallet) -> None:

@@ -11,6 +11,7 @@ MIN_ROUTER_COUNT = 3
 RECOVERY_CHECK = "recovery"
 
 RouterState = Literal["serving", "unready", "draining", "down"]
+ModelState = Literal["serving", "full", "down", "new"]
 
 
 class RouterStatus(Struct):
@@ -34,6 +35,21 @@ class RouterStatus(Struct):
     """Why it has not applied its present configuration file or vocabulary files."""
     restart_settings: list[str] = []
     """The changed settings in its file that apply only after a restart."""
+
+
+class ModelStatus(Struct):
+    """The capacity for one model, summed over the live processes."""
+
+    model: str
+    state: ModelState
+    """`full` has no spare slot. `down` has lost all its workers, and `new` has not had any."""
+    worker_count: int
+    slot_count: int
+    used_slot_count: int
+    spare_slot_count: int
+    """What new requests may use: the free slots and those of unread streams, beyond the headroom for handoffs."""
+    denial_count: int
+    """Requests that found no slot, since each process started."""
 
 
 class SettingValue(Struct):
@@ -96,16 +112,18 @@ class ClusterStatus(Struct):
     ledger_nodes: list[LedgerNodeVersions] = []
     """Only for the query `ledger_nodes=true`, because a node that is down delays the answer."""
     differing_settings: list[SettingValue] = []
+    models: list[ModelStatus] = []
 
     def has_config_problem(self) -> bool:
         """A setting that awaits a restart is none: it is the usual state before a rolling restart."""
         return bool(self.differing_settings) or any(router.config_error for router in self.routers)
 
     def is_healthy(self) -> bool:
-        """Return whether all routers serve, workers remain, the ledger answers and every stream has three copies."""
+        """Return whether all routers serve, no model is down, the ledger answers and all streams have three copies."""
         are_all_serving = all(router.state == "serving" and not router.failed_checks for router in self.routers)
         has_outage = self.totals.ledger_outage_seconds or self.totals.has_lost_all_workers
-        return are_all_serving and self.is_redundant() and not has_outage
+        has_lost_model = any(model.state == "down" for model in self.models)
+        return are_all_serving and self.is_redundant() and not (has_outage or has_lost_model)
 
     def is_redundant(self) -> bool:
         """Return whether every stream, and every new one, has three reachable copies."""

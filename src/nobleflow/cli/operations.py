@@ -52,9 +52,9 @@ def show_status(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Show every router and the cluster's totals.
+    """Show every router, the capacity for each model, and the cluster's totals.
 
-    Exit with 4 unless all routers serve, workers remain, the ledger answers and every stream has three copies.
+    Exit with 4 unless all routers serve, no model is down, the ledger answers and every stream has three copies.
     Also exit with 4 if routers differ in a setting that must be equal, or if one cannot apply its configuration file.
     """
     status = AdminClient(admin).send_request("GET", "/admin/status?ledger_nodes=true", ClusterStatus)
@@ -80,6 +80,10 @@ def show_status(
             ],
         )
         print()
+        if status.models:
+            headers = ["model", "state", "workers", "slots", "used slots", "spare slots", "denials"]
+            print_table(headers, map(astuple, status.models))
+            print()
         nodes = [(router.router_id, router.versions) for router in status.routers]
         nodes += [(f"ledger {node.address}", node.versions) for node in status.ledger_nodes]
         print_table(["node", "supported versions"], [[name, versions and str(versions)] for name, versions in nodes])

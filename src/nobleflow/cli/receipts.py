@@ -19,14 +19,17 @@ from nobleflow.cli.common import (
     format_time,
     print_json,
     print_record,
-    print_records,
     print_table,
 )
 from nobleflow.cli.ledger_access import COMMAND_TIMEOUT_SECONDS, LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.diagnosis import Diagnosis, describe_receipt
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.ledger import GetReceipts, ListReceipts, ReceiptInfo, RefundReceipt
+
+_UNLISTED_FIELDS = ("output_credits_per_token", "prompt_credits", "worker_share_percent", "diagnosis")
+_LISTED_FIELDS = [name for name in ReceiptInfo.__struct_fields__ if name not in _UNLISTED_FIELDS]
 
 app = typer.Typer()
 receipt_app = typer.Typer(no_args_is_help=True, help="List, show and refund receipts.")
@@ -51,7 +54,11 @@ def list_receipts(
     """List receipts, the newest first."""
     operation = ListReceipts(wallet_id, only_open, before, limit, worker_id, compute_start_time(hours), timeout_seconds)
     page = ledger.execute_long_scan(operation, timeout_seconds + COMMAND_TIMEOUT_SECONDS)
-    print_records(ReceiptInfo, page.receipts, as_json=as_json)
+    receipts = list(map(describe_receipt, page.receipts))
+    if as_json:
+        print_json(receipts)
+    else:
+        print_table([*_LISTED_FIELDS, "seconds"], map(_build_list_row, receipts))
 
 
 @receipt_app.command("refund")
@@ -67,8 +74,8 @@ def refund_receipt(ledger: LedgerAccess, receipt: ReceiptArgument, as_json: Json
 def show_receipt(
     ledger: LedgerAccess, admin: AdminAccess, receipt: ReceiptArgument, as_json: JsonOption = False
 ) -> None:
-    """Show a receipt's charge, payee and end and, while the journal retains the stream, its workers and timing."""
-    fields: dict[str, Any] = asdict(_get_receipt(ledger, receipt))
+    """Show a receipt's charge, payee and timing and, while the journal retains the stream, its workers."""
+    fields = describe_receipt(_get_receipt(ledger, receipt))
     fields["segment_id"] = parse_receipt(receipt).segment_id.hex()
     stream, stream_error = None, None
     try:
@@ -78,12 +85,42 @@ def show_receipt(
         stream_error = str(error)
     if as_json:
         print_json(fields | {"stream": stream, "stream_error": stream_error})
-    elif stream is None:
-        print_record(fields | {"stream_error": stream_error}, as_json=False)
-    else:
-        print_record(fields | _describe_stream(stream), as_json=False)
+        return
+    diagnosis = fields.pop("diagnosis")
+    print_record(fields | (_describe_stream(stream) if stream else {"stream_error": stream_error}), as_json=False)
+    if diagnosis:
+        _print_diagnosis(diagnosis)
+    if stream:
         print()
         print_table(["epoch", "worker", "tokens", "cause", "assigned at"], _list_assignment_rows(stream))
+
+
+def _build_list_row(receipt: dict[str, Any]) -> list[object]:
+    fields, diagnosis = receipt | {"created_at": format_time(receipt["created_at"])}, receipt["diagnosis"]
+    return [*(fields[name] for name in _LISTED_FIELDS), diagnosis and f"{diagnosis.total_seconds:.1f}"]
+
+
+def _print_diagnosis(diagnosis: Diagnosis) -> None:
+    stall, token_count = diagnosis.longest_stall, diagnosis.prompt_token_count
+    notes = {
+        "prefill": token_count and f"{token_count} prompt tokens",
+        "generation": stall and f"longest stall: {stall.seconds:.2f} s before token {stall.offset} ({stall.cause})",
+        "total": "the stream had no reader for a part of it" if diagnosis.has_lost_reader else None,
+    }
+    phases = asdict(diagnosis.phase_seconds) | {"total": diagnosis.total_seconds}
+    print()
+    print_table(
+        ["phase", "seconds", "note"], [[name, f"{seconds:.3f}", notes.get(name)] for name, seconds in phases.items()]
+    )
+    if count := diagnosis.handoff_count:
+        print()
+        print_table(
+            ["handoff", "seconds after acceptance", "before token", "cause"],
+            [
+                [f"{number} of {count}", f"{handoff.seconds_after_acceptance:.3f}", handoff.offset, handoff.cause]
+                for number, handoff in enumerate(diagnosis.handoffs, 1)
+            ],
+        )
 
 
 def _get_receipt(ledger: LedgerAccess, receipt: str) -> ReceiptInfo:

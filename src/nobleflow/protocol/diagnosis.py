@@ -1,10 +1,13 @@
 """Where a request's time went. The ledger keeps it with the receipt, as opaque bytes. See journal/diagnosis.md."""
 
+from typing import Any
+
 import msgspec
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import asdict, astuple
 
-MAX_DIAGNOSIS_BYTES = 512
+from nobleflow.protocol.ledger import MAX_DIAGNOSIS_BYTES, ReceiptInfo
+
 MIN_STALL_SECONDS = 0.25
 """A shorter wait is the usual gap between two tokens, and is not stored."""
 
@@ -114,3 +117,8 @@ def decode_diagnosis(data: bytes) -> Diagnosis | None:
         handoffs=[HandoffEvent(milliseconds / 1000, offset, cause) for milliseconds, offset, cause in stored.handoffs],
         has_lost_reader=stored.has_lost_reader,
     )
+
+
+def describe_receipt(info: ReceiptInfo) -> dict[str, Any]:
+    """Return its fields, with the diagnosis decoded."""
+    return asdict(info) | {"diagnosis": decode_diagnosis(info.diagnosis)}

@@ -2,6 +2,7 @@
 
 import pytest
 
+from nobleflow.protocol.diagnosis import decode_diagnosis
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import pause_routers
 
@@ -51,6 +52,9 @@ def test_longest_stall_is_the_clients_and_survives_a_restart_of_all_routers(name
     assert summary.longest_stall.seconds == pytest.approx(client.get_longest_stall(), abs=0.25)
     assert summary.longest_stall.cause == expected_cause
     assert 0 < summary.first_token_seconds < 1
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+    stall = decode_diagnosis(cluster.ledger.get_record(client.receipt).diagnosis).longest_stall
+    assert (stall.seconds, stall.cause) == (pytest.approx(summary.longest_stall.seconds, abs=0.001), expected_cause)
     histograms = [process.core.metrics.stall for process in cluster.list_processes()]
     assert sum(histogram.sum_seconds for histogram in histograms) == summary.longest_stall.seconds
     for router in cluster.routers:

@@ -59,7 +59,7 @@ async def read_error(response):
 async def test_only_an_allowed_prompt_starts_a_stream(api, service, encoding):
     refusal = await send_prompt(api, f"A {FLAGGED_TEXT} text", encoding)
     assert await read_error(refusal) == (400, "content_policy_violation")
-    assert "'violence'" in await refusal.text() and "X-Request-Id" not in refusal.headers
+    assert "): violence" in await refusal.text() and "X-Request-Id" not in refusal.headers
     assert api.stream_service.streams == []
 
     response = await send_prompt(api, "A harmless text", encoding)
@@ -97,6 +97,13 @@ def test_every_field_with_text_is_rendered():
         'schema: {"three": "fünf"}',
         "grammar: six",
     ]
+
+
+def test_escapes_in_json_text_hide_nothing():
+    message = {"role": "assistant", "content": "", "calls": [{"arguments": r'"\u0066\u00fcr \ud83c\udf0a \ud83c"'}]}
+    request = {"messages": [message], "tools": r'["\u6771京"]'}
+    paragraphs = render_prompt(msgspec.msgpack.encode(request), VOCABULARY, 0).split("\n\n")
+    assert paragraphs[1:] == ['calls: [{"arguments": "\\"für 🌊 \ufffd\\""}]', 'tools: ["東京"]']
 
 
 async def test_previous_response_is_moderated_with_its_answer(api, service):

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, MaxSlots
+from nobleflow.protocol.diagnosis import Diagnosis
 from nobleflow.protocol.ledger import (
     MAX_CREDITS,
     Amount,
@@ -75,7 +76,7 @@ class ManagedWallet(WalletInfo, array_like=False, tag=False):
 
 
 class ManagedReceipt(ReceiptInfo, array_like=False):
-    pass
+    diagnosis: Diagnosis | None = None  # type: ignore[assignment]  # The ledger has it encoded.
 
 
 class IssuedKey(Struct):

@@ -13,6 +13,7 @@ from nobleflow.api.management.endpoint import Endpoint, Handler
 from nobleflow.api.routing import Route
 from nobleflow.protocol import ledger
 from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_worker_credential
+from nobleflow.protocol.diagnosis import describe_receipt
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKind, UnixSeconds, WorkerAccount
 from nobleflow.protocol.revocations import RevocationEntry, describe_unconfirmed_revocation
@@ -169,7 +170,7 @@ async def list_receipts(
     """List receipts, the newest first. `before` is the last receipt of the previous page."""
     operation = ledger.ListReceipts(wallet_id, only_open, before, limit, worker_id, since, _SEARCH_TIMEOUT_SECONDS)
     page = await call_ledger(context, operation, _SEARCH_TIMEOUT_SECONDS + LEDGER_TIMEOUT_SECONDS)
-    return documents.ManagedReceiptList([ManagedReceipt(*astuple(info)) for info in page.receipts])
+    return documents.ManagedReceiptList([ManagedReceipt(**describe_receipt(info)) for info in page.receipts])
 
 
 @_add_endpoint("get", "/receipts/{receipt}")
@@ -218,7 +219,7 @@ async def _load_receipt(context: ApiContext, receipt: str) -> ManagedReceipt:
     (info,) = (await call_ledger(context, ledger.GetReceipts([receipt]))).receipts
     if info is None:
         raise build_not_found_error(receipt)
-    return ManagedReceipt(*astuple(info))
+    return ManagedReceipt(**describe_receipt(info))
 
 
 def _issue_credential(

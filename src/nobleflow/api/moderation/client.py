@@ -91,7 +91,9 @@ class ModerationClient:
             categories = ", ".join(sorted(names)) or "unspecified"
             fields = {"wallet_id": request.wallet_id, "key_id": request.key_id, "categories": categories}
             logger.info("prompt flagged", extra=fields)
-            raise RequestError("content_policy_violation", f"moderation has flagged the prompt: {categories=}")
+            # Libraries on top of OpenAI's SDK look for the code in the message.
+            message = f"moderation has flagged the prompt (content_policy_violation): {categories}"
+            raise RequestError("content_policy_violation", message)
 
     async def _fetch_verdict(self, request: NewStream, text: str) -> _Verdict:
         body = msgspec.json.encode({"input": text})

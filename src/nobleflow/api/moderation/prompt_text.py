@@ -28,10 +28,24 @@ def render_prompt(generation_request: bytes, vocabulary: Vocabulary, max_bytes: 
 
 def _render_fields(fields: dict[str, Any]) -> list[str]:
     return [
-        f"{name}: {value if isinstance(value, str) else json.dumps(value, ensure_ascii=False, default=_decode_text)}"
-        for name, value in fields.items()
+        f"{name}: {value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)}"
+        for name, value in _unescape_texts(fields).items()
         if value and not isinstance(value, int | float)
     ]
+
+
+def _unescape_texts(value: Any) -> Any:
+    """Tools, arguments and schemas are JSON text, whose escapes would hide words that the model gets to read."""
+    if isinstance(value, dict):
+        return {name: _unescape_texts(item) for name, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_unescape_texts, value))
+    if isinstance(value, bytes):
+        value = _decode_text(value)
+    if isinstance(value, str) and "\\u" in value:
+        code_units = value.encode("raw_unicode_escape").decode("raw_unicode_escape", "replace")
+        return code_units.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+    return value
 
 
 def _render_tokens(token_ids: list[int], vocabulary: Vocabulary, max_bytes: int) -> str:

@@ -27,6 +27,9 @@ export async function describeRefusal(client, request, error) {
   if (error.code === "unauthorized") return { message: WRONG_KEY };
   if (error.code === "insufficient_balance") return describeBalance(client, request);
   if (error.code === "concurrency_limit") return { message: "The wallet has too many open answers. Send again when one has ended." };
+  if (error.code === "content_policy_violation") {
+    return { message: "The conversation breaks the service's content policy, and nothing was charged. Change the prompt, or start a new chat." };
+  }
   if (error.code === "too_large") {
     return { message: "The conversation is too long for the model. Shorten the prompt, or start a new chat." };
   }
@@ -39,7 +42,7 @@ export async function describeRefusal(client, request, error) {
     return { message: `No worker of ${request.model} is online. Send again later, or choose another model.`, isResolved: hasWorker };
   }
   if (error.code === "overloaded") return { message: "All workers are busy. Send again in a moment." };
-  return { message: "The routers cannot store a new answer now. Send again in a moment." };
+  return { message: "The service cannot start a new answer now. Send again in a moment." };
 }
 
 /** Explains why an accepted answer cannot be read to its end. */

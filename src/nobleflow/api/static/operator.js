@@ -24,12 +24,12 @@ export async function runOperatorView(adminClient) {
   }
 }
 
-/** Shows that the status cannot be read, and withdraws the routers' last states. */
+/** Shows that the status cannot be read, and withdraws the last states. */
 export function showOperatorError(error) {
   const wrongToken = "The admin token is wrong. Enter a valid one under Credentials.";
   showMessage("operator-error", error?.status === 401 ? wrongToken : "No router answers. The figures are outdated.");
   getElement("operator").hidden = false;
-  for (const state of getElement("routers").querySelectorAll(".state")) state.textContent = state.dataset.state = "unknown";
+  for (const state of getElement("operator").querySelectorAll(".state")) state.textContent = state.dataset.state = "unknown";
 }
 
 function listConfigWarnings(routers, values) {
@@ -44,20 +44,21 @@ function listConfigWarnings(routers, values) {
   ];
 }
 
-function listWarnings({ routers, totals, differing_settings: differingSettings = [] }) {
+function listWarnings({ routers, totals, models = [], differing_settings: differingSettings = [] }) {
   const failedIds = routers.filter((router) => router.state !== "serving").map((router) => router.router_id);
   const outage = formatDuration(totals.ledger_outage_seconds);
   return [
     totals.ledger_outage_seconds > 0 && `The ledger has not answered for ${outage}. New streams and settlements wait.`,
     failedIds.length > 0 && `Not serving: ${failedIds.join(", ")}.`,
     totals.worker_count === 0 && "No worker is connected.",
+    ...models.map(({ model, state }) => totals.worker_count > 0 && state === "down" && `${model} has lost all its workers.`),
     totals.unavailable_segment_count > 0 && "Some streams wait, because their segment has no leader.",
     totals.degraded_segment_count + totals.missing_copy_count > 0 && "Some streams have fewer than three copies.",
     ...listConfigWarnings(routers, differingSettings),
   ].filter(Boolean);
 }
 
-function renderStatus({ routers, totals, stall_seconds: stalls }) {
+function renderStatus({ routers, totals, models = [], stall_seconds: stalls }) {
   const figures = {
     Workers: formatCount(totals.worker_count),
     "Free slots": formatCount(totals.free_slot_count),
@@ -75,17 +76,27 @@ function renderStatus({ routers, totals, stall_seconds: stalls }) {
       createElement("div", null, createElement("dt", "muted", name), createElement("dd", null, value)),
     ),
   );
+  updateChildren(getElement("models"), models.map(createModelRow));
   updateChildren(getElement("routers"), routers.map(createRouterRow));
 }
 
+function createModelRow(model) {
+  const slots = `${formatCount(model.used_slot_count)} of ${formatCount(model.slot_count)}`;
+  return createRow(model.model, model.state, "", [formatCount(model.worker_count), slots, formatCount(model.denial_count)]);
+}
+
 function createRouterRow(router) {
-  const state = createElement("span", "state", router.state);
-  state.dataset.state = router.state;
-  state.title = router.failed_checks.join(", ");
   const load = [router.worker_count, router.stream_count].map(formatCount);
   load.push(`${Math.round(router.cpu_utilization * 100)}%`);
-  const cells = [router.router_id, state, ...load.map((value) => (router.state === "down" ? "–" : value))];
-  return createElement("tr", null, ...cells.map((cell) => createElement("td", null, cell)));
+  const figures = load.map((value) => (router.state === "down" ? "–" : value));
+  return createRow(router.router_id, router.state, router.failed_checks.join(", "), figures);
+}
+
+function createRow(name, stateName, stateTitle, figures) {
+  const state = createElement("span", "state", stateName);
+  state.dataset.state = stateName;
+  state.title = stateTitle;
+  return createElement("tr", null, ...[name, state, ...figures].map((cell) => createElement("td", null, cell)));
 }
 
 function formatDuration(seconds) {

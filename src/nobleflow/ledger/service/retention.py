@@ -153,7 +153,10 @@ async def _encode_settled_receipts(storage: LedgerStorage, partition_time: int, 
     """Yield pages of JSON lines that hold exactly `row_count` receipts."""
     encoder = msgspec.json.Encoder()
     async for records in _read_settled_receipts(storage, partition_time):
-        yield encoder.encode_lines(map(msgspec.structs.asdict, await describe_receipts(storage, records)))
+        rows = list(map(msgspec.structs.asdict, await describe_receipts(storage, records)))
+        for row in rows:
+            del row["diagnosis"]  # An export is a record of the money.
+        yield encoder.encode_lines(rows)
         row_count -= len(records)
         await asyncio.sleep(EXPORT_INTERVAL_SECONDS)
     if row_count:

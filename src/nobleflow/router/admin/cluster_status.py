@@ -4,8 +4,19 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
-from nobleflow.api.operations import ClusterStatus, ClusterTotals, Percentiles, RouterState, RouterStatus, SettingValue
-from nobleflow.cluster.interface import ProcessInfo
+from msgspec.structs import astuple
+
+from nobleflow.api.operations import (
+    ClusterStatus,
+    ClusterTotals,
+    ModelState,
+    ModelStatus,
+    Percentiles,
+    RouterState,
+    RouterStatus,
+    SettingValue,
+)
+from nobleflow.cluster.interface import PoolLoad, ProcessInfo
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import count_routers, is_same_router
 from nobleflow.protocol.secret_versions import find_outdated_versions
@@ -67,7 +78,22 @@ def build_cluster_status(
         differing_settings=find_differing_settings(
             [(info.router_id, status.shared_settings) for info, status in reports if status]
         ),
+        models=describe_models(statuses),
     )
+
+
+def describe_models(statuses: Sequence[ProcessStatus]) -> list[ModelStatus]:
+    models = []
+    for name in sorted({name for status in statuses for name in status.load.pools}):
+        pools = [status.load.pools[name] for status in statuses if name in status.load.pools]
+        total = PoolLoad(*map(sum, zip(*map(astuple, pools), strict=True)))
+        state: ModelState = "serving" if total.available_slot_count else "full"
+        if not total.worker_count:
+            state = "down" if any(name in status.runtime.served_models for status in statuses) else "new"
+        slot_counts = total.slot_count, total.used_slot_count, total.available_slot_count
+        denial_count = sum(status.streams.denial_counts.get(name, 0) for status in statuses)
+        models.append(ModelStatus(name, state, total.worker_count, *slot_counts, denial_count))
+    return models
 
 
 def find_differing_settings(process_settings: Iterable[tuple[str, Mapping[str, str]]]) -> list[SettingValue]:

@@ -9,6 +9,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from nobleflow.api.moderation.interface import OUTCOMES
 from nobleflow.journal.statistics import COMMIT_DURATION_BOUNDS_SECONDS
 from nobleflow.protocol.errors import ErrorCode
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
@@ -97,6 +98,13 @@ METRIC_DEFINITIONS = (
         "CPU time for source addresses and credentials that were over their share.",
         lambda status: status.runtime.excess_work_seconds,
     ),
+    Definition(
+        "moderation_checks_total",
+        "Prompts that needed the moderation service's verdict.",
+        lambda status: status.runtime.moderation_counts,
+        label="outcome",
+        label_values=OUTCOMES,
+    ),
     Definition("stream_open", "Open streams that this process leads.", lambda status: status.load.stream_count),
     Definition("stream_accepted_total", "Accepted streams.", lambda status: status.streams.accepted_stream_count),
     Definition(
@@ -166,6 +174,20 @@ METRIC_DEFINITIONS = (
         label="cause",
     ),
     Definition("pool_workers", "Workers in the pool.", _map_pools("worker_count"), label="model"),
+    Definition(
+        "pool_has_had_workers",
+        "1 once the model has had a worker on any router.",
+        lambda status: {model: model in status.runtime.served_models for model in status.load.pools},
+        label="model",
+    ),
+    Definition("pool_slots", "All slots.", _map_pools("slot_count"), label="model"),
+    Definition("pool_used_slots", "Slots in use.", _map_pools("used_slot_count"), label="model"),
+    Definition(
+        "pool_denials_total",
+        "Requests for a stream that found no slot.",
+        lambda status: dict.fromkeys(status.load.pools, 0) | status.streams.denial_counts,
+        label="model",
+    ),
     Definition("pool_free_slots", "Free slots.", _map_pools("free_slot_count"), label="model"),
     Definition(
         "pool_spare_slots",

@@ -40,6 +40,9 @@ class RuntimeMetrics(Struct, kw_only=True):
     ledger_outage_seconds: float
     dropped_log_record_count: int
     ledger_rollback_count: int = 0
+    served_models: list[str] = []
+    """The configured models that have had a worker on any router."""
+    moderation_counts: dict[str, int] = {}
 
 
 class SegmentHealth(Struct):

@@ -85,6 +85,7 @@ from nobleflow.router.runtime.retirement import announce_missing_members, restor
 from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
 from nobleflow.router.runtime.security import monitor_ledger_certificates, reload_certificates, restore_security
+from nobleflow.router.runtime.served_models import ServedModels
 from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, EXIT_RETIRED
 from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
 
@@ -222,6 +223,7 @@ class RouterProcess:
             attach_worker=self._core.attach_worker,
         )
         self._has_had_workers = self._data_directory.has_had_workers()
+        self._served_models = ServedModels(Path(config.data_dir, "served-models"))
         admin_api = AdminApi(
             self._api_context,
             self._driver.membership,
@@ -250,6 +252,7 @@ class RouterProcess:
             partial(close_revoked_requests, self._api_context, self._api_server.connections),
             self._watch_process_directories,
             self._record_first_worker,
+            partial(self._served_models.follow_workers, self._count_model_workers),
             partial(publish_earnings, self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets),
             maintain_huge_pages,
             partial(announce_missing_members, self._core.journal, self._driver.membership),
@@ -391,6 +394,9 @@ class RouterProcess:
         self._has_had_workers = True
         await asyncio.to_thread(self._data_directory.record_workers)
 
+    def _count_model_workers(self) -> dict[str, int]:
+        return {model.name: self._core.stream_service.count_workers(model.name) for model in self._config.models}
+
     async def _watch_process_directories(self) -> None:
         list_indexes = partial(self._data_directory.list_process_indexes, self._config.processes)
         while True:
@@ -524,5 +530,7 @@ class RouterProcess:
                 ledger_outage_seconds=self._ledger.get_outage_seconds(),
                 ledger_rollback_count=self._ledger.rollback_count,
                 dropped_log_record_count=self._log_handler.dropped_record_count,
+                served_models=self._served_models.select_models(model.name for model in self._config.models),
+                moderation_counts=dict(moderator.outcome_counts) if (moderator := self._api_context.moderator) else {},
             ),
         )

@@ -6,7 +6,7 @@ from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
 
-def build_settlement(summary: StreamSummary, *, is_undelivered: bool) -> Settle:
+def build_settlement(summary: StreamSummary, *, is_undelivered: bool, diagnosis: bytes) -> Settle:
     assert summary.end is not None, f"receipt={summary.info.receipt} is settled before its end"
     payee_id, amount = summary.get_payment()
     last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
@@ -19,6 +19,7 @@ def build_settlement(summary: StreamSummary, *, is_undelivered: bool) -> Settle:
         end_reason=summary.end.reason,
         replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
         is_undelivered=is_undelivered,
+        diagnosis=diagnosis,
     )
 
 

@@ -23,6 +23,7 @@ from nobleflow.streams.billing.caller import Caller
 from nobleflow.streams.billing.caller_states import ReaderPresence, ReceiptEvent, ReceiptState, SlotState
 from nobleflow.streams.billing.settlement import build_settlement
 from nobleflow.streams.leader.context import LeaderContext, RecordSink
+from nobleflow.streams.leader.diagnosis import build_diagnosis
 from nobleflow.streams.leader.phases import TRANSITIONS, Event, Phase
 from nobleflow.streams.leader.subscriptions import Subscriptions
 from nobleflow.streams.leader.view import StreamView
@@ -340,7 +341,9 @@ class StreamLeader:
             self._context.ledger.reserve(withdrawal, self._receive_settle_result)
             return
         state = self.state
-        operation = build_settlement(state.build_summary(), is_undelivered=state.is_undelivered)
+        operation = build_settlement(
+            state.build_summary(), is_undelivered=state.is_undelivered, diagnosis=build_diagnosis(state)
+        )
         self._paid_amount = None if operation.worker_id is None else operation.worker_token_count
         self._context.ledger.settle(operation, self._receive_settle_result)
 
