@@ -104,6 +104,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Promises under overload](billing-under-overload.md) | Silent resumes, and three ways to bill a reader that had left |
 | [OpenAI compatibility](openai-compatibility.md) | Keeping the promises through SDKs that neither resume nor deduplicate |
 | [Clients' event loops](client-event-loops.md) | One Python client under gevent, eventlet, Trio and several asyncio loops |
+| [Moderation](moderation.md) | Showing a service exactly what a worker would get, without hiding a billed stream |
+| [Diagnosis](diagnosis.md) | A request's phases in 14 bytes of its receipt, and when a model counts as down |
 | [The web page's unanswered requests](web-page-withdrawals.md) | Keeping a turn, or its cancel, through an outage before the receipt |
 | [Web page](web-page.md) | A conversation that survives reloads, and a Cancel that stops the charge |
 | [Worker agent](worker-agent.md) | One agent for volunteers, the load generator and the simulator |

@@ -403,7 +403,7 @@ export const recoveryScenarios = {
   async operatorWarnings(page, parameters) {
     const warning = page.locator("#operator-error");
     await page.locator("#routers [data-state=serving]").nth(2).waitFor();
-    await page.locator("#models tr", { hasText: /^nobleflow-simserving40 of \d+0$/ }).waitFor();
+    await page.locator("#models tr", { hasText: /^nobleflow-simserving40%$/ }).waitFor();
     await warning.waitFor({ state: "hidden" });
     await page.locator("#totals div", { hasText: /^Ledgeravailable$/ }).waitFor();
     await controlNodes(parameters, "kill", parameters.ledger_id);

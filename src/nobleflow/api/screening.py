@@ -1,5 +1,8 @@
 """The last step of every API before it asks for a new stream."""
 
+from functools import partial
+
+from nobleflow.api.moderation.prompt_text import render_prompt
 from nobleflow.api.routing import Request
 from nobleflow.protocol.diagnosis import convert_to_milliseconds
 from nobleflow.protocol.streams import NewStream
@@ -10,6 +13,10 @@ async def screen_request(request: Request, new_stream: NewStream) -> None:
     loop, context = request.connection.loop, request.context
     parsed_at = loop.time()
     request.upload_ms = convert_to_milliseconds(parsed_at - request.received_at)
-    if context.moderator:
-        await context.moderator.check_prompt(new_stream, context.max_request_bytes)
+    if moderator := context.moderator:
+        limiter, wallet_id, prompt = context.body_limiter, new_stream.wallet_id, new_stream.generation_request
+        vocabulary = moderator.get_vocabulary(new_stream.model)
+        render_text = partial(render_prompt, vocabulary=vocabulary, max_bytes=context.max_request_bytes)
+        with limiter.reserve_bytes(wallet_id, len(prompt)):  # A long prompt takes memory and CPU time as a body does.
+            await moderator.check_prompt(new_stream, await limiter.decode_body(wallet_id, render_text, prompt))
         request.moderation_ms = convert_to_milliseconds(loop.time() - parsed_at)

@@ -22,6 +22,7 @@ from nobleflow.router.config_sources import (
     load_config,
 )
 from nobleflow.router.runtime.config_watcher import ConfigWatcher
+from nobleflow.router.runtime.moderation import read_moderation_token
 from nobleflow.router.runtime.security import load_security
 from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 
@@ -88,6 +89,7 @@ def validate_config(config_file: Path, as_json: JsonOption = False) -> None:
     """Check a file, the environment, and the secrets and certificates that they name. Print the effective settings."""
     config = load_config(config_file, os.environ, {})
     load_security(config)
+    read_moderation_token(config)
     for model in config.models:
         read_model_vocabulary(model)
     settings = msgspec.structs.asdict(config)

@@ -169,7 +169,10 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
             return
         try:
             url = urlsplit(self.moderation_url)
-            host, is_valid = url.hostname or "", url.scheme in ("http", "https") and url.port != 0 and not url.username
+            host, is_valid = (
+                url.hostname or "",
+                url.scheme in ("http", "https") and url.port != 0 and "@" not in url.netloc,
+            )
         except ValueError:
             host, is_valid = "", False
         if not (is_valid and is_valid_host(host)):

@@ -10,6 +10,7 @@ from nobleflow.api.moderation import client
 from nobleflow.api.moderation.prompt_text import render_prompt
 from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.vocabulary import pack_vocabulary
 from tests.support.moderation import FLAGGED_TEXT, serve_moderation
 from tests.support.waiting import wait_until
@@ -90,20 +91,31 @@ def test_text_of_token_ids_is_limited():
 
 def test_every_field_with_text_is_rendered():
     message = {"role": "assistant", "content": "one", "calls": [{"name": "two"}]}
-    request = {"messages": [message], "seed": 7, "schema": {"three": "fünf".encode()}, "grammar": "six"}
+    request = {"messages": [message], "seed": 7, "schema": {"three": "fünf"}, "grammar": "six"}
     assert render_prompt(msgspec.msgpack.encode(request), VOCABULARY, 0).split("\n\n") == [
         "assistant: one",
-        'calls: [{"name": "two"}]',
-        'schema: {"three": "fünf"}',
+        'calls: [{"name":"two"}]',
+        'schema: {"three":"fünf"}',
         "grammar: six",
     ]
+
+
+def test_request_has_no_binary_field_because_it_would_be_rendered_as_base64():
+    assert "base64" not in str(msgspec.json.schema(GenerationRequest))
+
+
+@pytest.mark.parametrize("encoding", ["native", "responses"])
+async def test_long_prompt_is_moderated_to_its_end(api, service, encoding):
+    text = "word " * 8000 + FLAGGED_TEXT
+    assert await read_error(await send_prompt(api, text, encoding)) == (400, "content_policy_violation")
+    assert service.inputs == [f"user: {text}"]
 
 
 def test_escapes_in_json_text_hide_nothing():
     message = {"role": "assistant", "content": "", "calls": [{"arguments": r'"\u0066\u00fcr \ud83c\udf0a \ud83c"'}]}
     request = {"messages": [message], "tools": r'["\u6771京"]'}
     paragraphs = render_prompt(msgspec.msgpack.encode(request), VOCABULARY, 0).split("\n\n")
-    assert paragraphs[1:] == ['calls: [{"arguments": "\\"für 🌊 \ufffd\\""}]', 'tools: ["東京"]']
+    assert paragraphs[1:] == ['calls: [{"arguments":"\\"für 🌊 \ufffd\\""}]', 'tools: ["東京"]']
 
 
 async def test_previous_response_is_moderated_with_its_answer(api, service):

@@ -142,3 +142,19 @@ def test_file_is_read_as_windows_editors_save_it(tmp_path: Path, encoding: str) 
     path = tmp_path / "router.toml"
     path.write_text(build_sample_config() + 'zone = "zürich"', encoding=encoding, newline="\r\n")
     assert load_config(path, SIMULATE, {}).zone == "zürich"
+
+
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        ({"moderation_url": "127.0.0.1:9000"}, "must be an http"),
+        ({"moderation_url": "https://"}, "must be an http"),
+        ({"moderation_url": "https://example.com:99999"}, "must be an http"),
+        ({"moderation_url": "https://user:password@example.com"}, "without a user name"),
+        ({"moderation_url": "http://example.com/v1/moderations"}, "needs https://"),
+        ({"moderation_token_file": "token"}, "needs moderation_url"),
+    ],
+)
+def test_invalid_moderation_settings_are_errors(flags, message):
+    with pytest.raises(ConfigError, match=message):
+        load_flags(**flags)

@@ -11,7 +11,6 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from nobleflow.api.moderation.prompt_text import render_prompt
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -63,14 +62,16 @@ class ModerationClient:
     async def close(self) -> None:
         await self._session.close()
 
-    async def check_prompt(self, request: NewStream, max_text_bytes: int) -> None:
+    def get_vocabulary(self, model: str) -> Vocabulary:
+        if (vocabulary := self._get_vocabularies().get(model)) is None:
+            raise RequestError("unavailable", f"{model=} has just been removed from this router")
+        return vocabulary
+
+    async def check_prompt(self, request: NewStream, text: str) -> None:
         # A wallet gets at most as many calls as remain free, so it cannot use up those of the others.
         if self._pending_counts[request.wallet_id] >= MAX_PENDING_CALLS - self._pending_counts.total():
             self.outcome_counts["overloaded"] += 1
             raise RequestError("overloaded", "too many of the wallet's prompts are waiting for moderation")
-        if (vocabulary := self._get_vocabularies().get(request.model)) is None:
-            raise RequestError("unavailable", f"model={request.model!r} has just been removed from this router")
-        text = render_prompt(request.generation_request, vocabulary, max_text_bytes)
         wallet_count = Counter([request.wallet_id])
         self._pending_counts += wallet_count
         try:

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import Protocol
 
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.vocabulary import Vocabulary
 
 OUTCOMES = ("allowed", "flagged", "failed", "overloaded")
 
@@ -15,7 +16,9 @@ class Moderator(Protocol):
     @property
     def outcome_counts(self) -> Mapping[str, int]: ...
 
-    async def check_prompt(self, request: NewStream, max_text_bytes: int) -> None:
-        """Raise RequestError unless the service allows the prompt."""
+    def get_vocabulary(self, model: str) -> Vocabulary: ...
+
+    async def check_prompt(self, request: NewStream, text: str) -> None:
+        """Raise RequestError unless the service allows `text`."""
 
     async def close(self) -> None: ...

@@ -1,6 +1,5 @@
 """The text of a request as a worker would get it."""
 
-import json
 from typing import Any
 
 import msgspec
@@ -28,24 +27,18 @@ def render_prompt(generation_request: bytes, vocabulary: Vocabulary, max_bytes: 
 
 def _render_fields(fields: dict[str, Any]) -> list[str]:
     return [
-        f"{name}: {value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)}"
-        for name, value in _unescape_texts(fields).items()
+        f"{name}: {_unescape_text(value if isinstance(value, str) else msgspec.json.encode(value).decode())}"
+        for name, value in fields.items()
         if value and not isinstance(value, int | float)
     ]
 
 
-def _unescape_texts(value: Any) -> Any:
+def _unescape_text(text: str) -> str:
     """Tools, arguments and schemas are JSON text, whose escapes would hide words that the model gets to read."""
-    if isinstance(value, dict):
-        return {name: _unescape_texts(item) for name, item in value.items()}
-    if isinstance(value, list):
-        return list(map(_unescape_texts, value))
-    if isinstance(value, bytes):
-        value = _decode_text(value)
-    if isinstance(value, str) and "\\u" in value:
-        code_units = value.encode("raw_unicode_escape").decode("raw_unicode_escape", "replace")
-        return code_units.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
-    return value
+    if "\\u" not in text:
+        return text
+    escaped = text.replace("\\\\u", "\\u").encode("raw_unicode_escape")  # Arguments are JSON within JSON.
+    return escaped.decode("raw_unicode_escape", "replace").encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
 def _render_tokens(token_ids: list[int], vocabulary: Vocabulary, max_bytes: int) -> str:
@@ -59,8 +52,4 @@ def _render_tokens(token_ids: list[int], vocabulary: Vocabulary, max_bytes: int)
         message = f"prompt_token_ids spell {text_bytes=}, which exceeds max_request_bytes={max_bytes}"
         raise RequestError("too_large", message, "prompt_token_ids")
     indexes = np.repeat(starts - (sizes.cumsum() - sizes), sizes) + np.arange(text_bytes)
-    return _decode_text(np.frombuffer(vocabulary.data, np.uint8)[indexes].tobytes())
-
-
-def _decode_text(data: bytes) -> str:
-    return data.decode(errors="replace")
+    return str(np.frombuffer(vocabulary.data, np.uint8)[indexes].tobytes(), errors="replace")

@@ -81,8 +81,9 @@ function renderStatus({ routers, totals, models = [], stall_seconds: stalls }) {
 }
 
 function createModelRow(model) {
-  const slots = `${formatCount(model.used_slot_count)} of ${formatCount(model.slot_count)}`;
-  return createRow(model.model, model.state, "", [formatCount(model.worker_count), slots, formatCount(model.denial_count)]);
+  const load = model.slot_count ? `${Math.round((100 * model.used_slot_count) / model.slot_count)}%` : "–";
+  const title = `${formatCount(model.spare_slot_count)} spare slots, ${formatCount(model.denial_count)} requests without a slot`;
+  return createRow(model.model, model.state, title, [formatCount(model.worker_count), load]);
 }
 
 function createRouterRow(router) {

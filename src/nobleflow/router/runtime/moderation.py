@@ -7,7 +7,7 @@ from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
 from nobleflow.network.tls import create_operator_context, use_standard_tls_engine
 from nobleflow.router.config import RouterConfig
-from nobleflow.streams.vocabularies import VocabularyStorage
+from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
 
 
 def read_moderation_token(config: RouterConfig) -> str:
@@ -22,7 +22,7 @@ def read_moderation_token(config: RouterConfig) -> str:
     return token
 
 
-def create_moderator(config: RouterConfig, token: str, vocabularies: VocabularyStorage) -> Moderator | None:
+def create_moderator(config: RouterConfig, token: str, vocabularies: VocabularyFiles) -> Moderator | None:
     if not config.moderation_url:
         return None
     from nobleflow.api.moderation.client import ModerationClient  # aiohttp delays a restart by 0.2 s.
