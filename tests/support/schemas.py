@@ -22,7 +22,7 @@ SNAPSHOT_DIRECTORY = REPOSITORY / "tests/schemas"
 ROOT_TYPES = {
     "link hello": "cluster.peer_network:LinkHello",
     "peer frame": "router.runtime.peer_frames:PeerFrame",
-    "conversation announcement": "scheduling.slots.prompt_caches:_Conversation",
+    "conversation announcement": "scheduling.caches.keys:_Prompt",
     "backend crash announcement": "scheduling.trust.backend_crash_limiter:_Announcement",
     "quarantine announcement": "scheduling.trust.history:QuarantineWorker",
     "ledger request": "protocol.ledger:LedgerRequest",

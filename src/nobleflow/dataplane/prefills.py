@@ -42,6 +42,8 @@ class JobRow(TableRow):
     prefill_position: int
     context_token_count: int
     max_chunk_seconds: float
+    copy_seconds: float
+    """For saving and restoring contexts before its first chunk; 0 after that chunk."""
 
 
 @compile_helper
@@ -60,14 +62,14 @@ def record_prefill(worker: WorkerRow, job: JobRow, reported_position: int, now: 
         return False
     if job.handle & INDEX_MASK == worker.prefill_job_index and not job.is_restored:
         work = compute_prefill_work(position) - compute_prefill_work(job.prefill_position)
-        seconds = now - worker.prefill_progress_at
+        seconds = now - worker.prefill_progress_at - job.copy_seconds
         if worker.sampled_at == now:  # Positions that arrive together are one sample.
             add_prefill_sample(worker, work, 0.0, 1.0)
         elif seconds > 0:  # A chunk's start is only predicted, so its end can be reported earlier.
             add_prefill_sample(worker, work, max(seconds - worker.decode_step_seconds, seconds / 2), _HISTORY_WEIGHT)
             worker.is_prefill_measured, worker.sampled_at = True, now
     worker.prefill_progress_at = job.progress_at = now
-    job.prefill_position = position
+    job.prefill_position, job.copy_seconds = position, 0.0
     if job.has_prefill_event:
         return False
     job.has_prefill_event = position == job.context_token_count or job.awaits_assign or job.is_stalled

@@ -1,7 +1,9 @@
 """Messages between a stream's leader and a worker's registry, the process to which the worker is connected."""
 
 from enum import IntEnum
-from typing import Literal
+from typing import ClassVar, Literal
+
+from msgspec import Struct
 
 from nobleflow.cluster.outbox import RelayMessage
 from nobleflow.dataplane.batches import RunBatch
@@ -73,7 +75,7 @@ class RequestSlot(RelayMessage, tag="s_request"):
     avoids_contention: bool = False
     """A slot is denied if it is `contended`, or very slow for a handoff, so that better ones are sought first."""
     conversation_key: int = 0
-    """Equal for all turns of a conversation; 0 if the request is not one."""
+    """Under this key the cache index has a worker with the start of the context; 0 if it has none."""
     is_last_resort: bool = False
     """No pool had a slot for an accepted stream, so it may take one that a worker has declared beyond its limit."""
     needs_proven_worker: bool = False
@@ -82,6 +84,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """The prompt plus `max_tokens`, which an extra sequence must fit. A router of release 0.5.0 leaves it 0."""
     is_priority: bool = False
     """The stream has the priority tier, so it gets a warm standby whatever its length."""
+    needs_cache_holder: bool = False
+    """Only that worker is of use, because any other would need a relay for no gain."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):
@@ -200,6 +204,8 @@ class JobReport(JobMessage, tag="s_report"):
     """Of the connection's credential, if the job is restored."""
     has_recent_delay: bool = False
     """The registry's process or its links were late, so the job's commands and answers may have been late too."""
+    cached_token_count: int = 0
+    """The prompt's leading tokens that the worker says it did not prefill."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):
@@ -225,6 +231,27 @@ class QuarantineWorker(RelayMessage, tag="s_quarantine"):
     cause: str
 
 
+class PromptLabel(Struct, array_like=True, frozen=True, gc=False):
+    wallet_id: str
+    key: int
+    is_later_turn: bool
+
+
+class CacheChange(Struct, array_like=True, gc=False):
+    label: PromptLabel
+    worker_id: str
+    token_count: int
+    """0 if the worker has removed the entry."""
+
+
+class UpdateCacheIndex(RelayMessage, tag="s_cache_index"):
+    """From the registry of the changes' workers. Sent once."""
+
+    min_cluster_version: ClassVar[int] = 2
+
+    changes: list[CacheChange]
+
+
 RegistryMessage = (
     RequestSlot
     | PrepareJob
@@ -238,5 +265,6 @@ RegistryMessage = (
     | ReportPayment
     | ReportTimeout
     | QuarantineWorker
+    | UpdateCacheIndex
 )
 LeaderMessage = OfferSlot | JobReport | RenewJobGroup | RelayRuns

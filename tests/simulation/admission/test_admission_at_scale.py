@@ -21,7 +21,9 @@ from nobleflow.dataplane.tables import Table
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.protocol.worker import PROTOCOL_VERSION, Hello
+from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.messages import Priority, RequestSlot
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer
@@ -51,7 +53,7 @@ class Session:
     def __init__(self, fleet, pool, worker):
         self._fleet, self._pool, self._worker = fleet, pool, worker
 
-    def hold_slot(self, request, leader_id, now):
+    def hold_slot(self, request, leader_id, now, cached_token_count):
         job = Job(request.receipt, None, request.context_token_count, wallet_id=request.wallet_id)
         job.priority = Priority.HANDOFF
         self._pool.add_job(job, self._worker)
@@ -82,7 +84,7 @@ class Process:
             self.pool.add_worker(worker, -10)
         sessions = self.sessions = {worker.worker_id: Session(fleet, self.pool, worker) for worker in self.pool.workers}
         self.load = ProcessLoad(pools={POOL_KEY: self.pool.get_load(0)})
-        directory = PoolDirectory({POOL_KEY: self.pool}, self)
+        directory = PoolDirectory({POOL_KEY: self.pool}, self, CacheIndex(self, self, ClusterVersion()))
         self.slots = SlotAllocator(CONFIG, process_id, directory, sessions, fleet.random)
         self.acquirer = SlotAcquirer(self.slots, directory, self, fleet.random)
         self.holds = SlotHolds(self.acquirer, directory, self)

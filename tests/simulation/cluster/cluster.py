@@ -73,8 +73,9 @@ class SimulatedCluster:
         for other in other_routers or set(self.routers) - {router}:
             self.network.blocked_links += [(router.router_id, other.router_id), (other.router_id, router.router_id)]
 
-    def add_worker(self, *, router=None, round_trip_seconds=0.04, **profile):
+    def add_worker(self, *, router=None, round_trip_seconds=0.04, cache_tokens=None, **profile):
         worker = Worker(self, f"worker{len(self.workers)}", build_profile(**profile), round_trip_seconds)
+        worker.cache_tokens = cache_tokens
         if router:
             worker.router_urls = [router.url]
         self.workers.append(worker)

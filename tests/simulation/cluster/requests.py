@@ -20,6 +20,8 @@ class StreamRequest:
     """It is sent as the seed, from which the simulated workers read it."""
     max_tokens: int | None = 200
     prompt_length: int = 20
+    prompt_token_ids: tuple[int, ...] = ()
+    """Replaces `prompt_length` equal ids."""
     api: str = "native"
     has_messages: bool = False
     """Whether the native API gets messages and not token ids. Only messages get characters that span two tokens."""
@@ -84,7 +86,8 @@ class StreamRequest:
         if self.service_tier:
             body["service_tier"] = self.service_tier
         if self.api == "native":
-            prompt = {"messages": messages} if self.has_messages else {"prompt_token_ids": [1] * self.prompt_length}
+            token_ids = self.prompt_token_ids or [1] * self.prompt_length
+            prompt = {"messages": messages} if self.has_messages else {"prompt_token_ids": token_ids}
             return body | prompt | {"max_tokens": self.max_tokens, "background": self.is_background}
         body["stream"] = self.is_streaming
         if self.api == "chat":

@@ -9,6 +9,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import REPORT_TAG, SPARE_FRAME, decode_router_frame, encode_frame
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
+from nobleflow.worker.simulated_cache import SimulatedCache
 from nobleflow.worker.spare import SpareConnection
 from tests.simulation.cluster.events import Machine, OrderedChannel
 from tests.support.worker_frames import decode_worker_frame
@@ -150,6 +151,8 @@ class Worker(WorkerObserver):
         self.worker_id = worker_id
         self.profile = profile
         self.max_slots = HIGHEST_MAX_SLOTS
+        self.cache_tokens = None
+        """The size of its host cache, or None if it keeps no context."""
         self.round_trip_seconds = round_trip_seconds
         self.router_urls = [router.url for router in cluster.routers]
         self.outage_until = 0.0
@@ -170,6 +173,10 @@ class Worker(WorkerObserver):
     def start(self):
         self.is_silent = False
         self.machine = Machine(self.cluster.events)
+        speeds = {"save_tokens_per_second": 40_000, "restore_tokens_per_second": 40_000}
+        cache = None
+        if self.cache_tokens is not None:
+            cache = SimulatedCache(host_token_count=self.cache_tokens, clock=self.machine, **speeds)
         self.generator = SimulatedGenerator(
             self.profile,
             clock=self.machine,
@@ -177,6 +184,7 @@ class Worker(WorkerObserver):
             random=self.random,
             get_answer_length=lambda request: request.seed,
             record_job=self.simulated_jobs.append,
+            cache=cache,
         )
         self.agent = StaleWorkerAgent(
             self.generator,
@@ -233,8 +241,16 @@ class Worker(WorkerObserver):
         self.claim_results.append((receipt, epoch, status, amount))
 
 
-def build_profile(slot_count=2, prefill_tokens_per_second=2000, decode_tokens_per_second=20, chunk_tokens=512):
+def build_profile(
+    slot_count=2, prefill_tokens_per_second=2000, decode_tokens_per_second=20, chunk_tokens=512, **fields
+):
     model = SIMULATED_MODEL
     return GeneratorProfile(
-        model.name, model.fingerprint, slot_count, prefill_tokens_per_second, decode_tokens_per_second, chunk_tokens
+        model.name,
+        model.fingerprint,
+        slot_count,
+        prefill_tokens_per_second,
+        decode_tokens_per_second,
+        chunk_tokens,
+        **fields,
     )

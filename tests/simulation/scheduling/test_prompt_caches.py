@@ -1,80 +1,214 @@
-"""A conversation returns to the worker that has its prompt cache, and no wallet can use another's."""
+"""A conversation returns to the worker that has its context, and no wallet can use or time another's."""
 
-import msgspec
 import pytest
 
-from nobleflow.protocol.generation import ChatMessage, GenerationRequest
-from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
-from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
+from nobleflow.protocol.versions import ClusterVersion
+from nobleflow.protocol.worker import MAX_CACHE_ENTRIES, CachedContext, CacheReport
+from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
+from tests.simulation.stored_streams import query_stream
 
 OTHER_WALLET_ID = "other"
+PROMPT_LENGTH = 1000
 
 
-def create_cluster(worker_count, *, is_balanced=False):
-    """Return the cluster, and the worker and the job of each receipt."""
-    cluster = SimulatedCluster().start()
-    cluster.ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
-    jobs = {}
-    for _ in range(worker_count):
-        worker = cluster.add_worker(router=cluster.routers[0], slot_count=4)
-
-        def record_job(job, worker=worker, prepare_job=worker.generator.prepare_job):
-            jobs[job.receipt] = worker, job
-            prepare_job(job)
-
-        worker.generator.prepare_job = record_job
-    if is_balanced:  # Otherwise rebalancing can move a worker to another router between two turns.
-        for router in worker_count * cluster.routers[1:]:
-            cluster.add_worker(router=router)
+def start_cluster(workers_per_router, *, process_count=1, cluster_version=None, **worker_fields):
+    cluster = SimulatedCluster(process_count=process_count)
+    cluster.cluster_version = cluster_version or cluster.cluster_version
+    cluster.start().ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
+    for router, worker_count in zip(cluster.routers, workers_per_router, strict=True):
+        for _ in range(worker_count):
+            cluster.add_worker(router=router, **{"cache_tokens": 50_000, **worker_fields})
     cluster.advance_time(2)
-    return cluster, jobs
+    return cluster
 
 
-def run_turn(cluster, jobs, **fields):
-    client = cluster.open_stream(router=cluster.routers[0], has_messages=True, answer_length=3, **fields)
-    cluster.run_until(lambda: client.end)
-    return jobs[client.receipt]
+def open_turn(cluster, previous=None, *, topic=1, router_index=0, answer_length=5, **fields):
+    prompt = (*previous.request.prompt_token_ids, *previous.token_ids, 7, 8) if previous else (topic,) * PROMPT_LENGTH
+    router = cluster.routers[router_index]
+    return cluster.open_stream(router=router, prompt_token_ids=prompt, answer_length=answer_length, **fields)
 
 
-def test_turns_return_to_their_worker_but_another_wallets_equal_prompt_does_not():
-    cluster, jobs = create_cluster(12, is_balanced=True)
-    worker_pairs = []
-    for prompt_length in range(400, 406):
-        first, other, second = [
-            run_turn(cluster, jobs, wallet_id=wallet_id, prompt_length=prompt_length)[0]
-            for wallet_id in (WALLET_ID, OTHER_WALLET_ID, WALLET_ID)
-        ]
-        assert first is second
-        worker_pairs.append((first, other))
-    assert any(first is not other for first, other in worker_pairs)
+def run_turn(cluster, previous=None, **fields):
+    client = open_turn(cluster, previous, **fields)
+    cluster.run_until(lambda: client.is_finished)
+    cluster.advance_time(0.6)
+    return client
 
 
-def test_each_wallet_has_a_scope_of_its_own_that_does_not_name_it():
-    cluster, jobs = create_cluster(1)
-    wallet_ids = (WALLET_ID, OTHER_WALLET_ID) * 2
-    turns = [run_turn(cluster, jobs, wallet_id=wallet_id)[1] for wallet_id in wallet_ids]
-    assert [job.cache_scope.decode() for job in turns] == [turns[0].receipt, turns[1].receipt] * 2
+def list_jobs(cluster, client):
+    states = [(worker, state) for worker in cluster.workers for state in worker.simulated_jobs]
+    return [(worker, state) for worker, state in states if state.job.receipt == client.receipt and state.job.epoch]
 
 
-def test_cached_tokens_do_not_raise_the_measured_prefill_speed():
-    cluster, jobs = create_cluster(1)
-    worker, _ = run_turn(cluster, jobs, prompt_length=2000)
+def count_cached_tokens(cluster, client):
+    return max(list_jobs(cluster, client), key=lambda item: item[1].job.epoch)[1].cache_hit.token_count
+
+
+def list_holders(cluster, client):
+    return [worker for worker in cluster.workers if client.receipt in worker.generator.cache.entries]
+
+
+@pytest.mark.parametrize("process_count", [1, 3])
+def test_later_turns_hit_while_other_conversations_take_their_slots(process_count):
+    cluster = start_cluster([6, 6, 6], process_count=process_count, slot_count=1)
+    clients = [run_turn(cluster, topic=topic) for topic in range(1, 11)]
+    for _ in range(2):
+        clients = [run_turn(cluster, client) for client in clients]
+        for client in clients:
+            assert count_cached_tokens(cluster, client) == len(client.request.prompt_token_ids) - 3
+    assert any(state.cache_hit.restore_seconds for client in clients for _, state in list_jobs(cluster, client))
+
+
+@pytest.mark.parametrize(("cluster_version", "is_shared"), [(1, False), (2, True)])
+def test_router_learns_of_its_conversations_on_other_routers_workers(cluster_version, is_shared):
+    cluster = start_cluster([1, 1, 1], cluster_version=ClusterVersion(cluster_version), slot_count=1)
+    blocker = open_turn(cluster, topic=9, answer_length=60)
+    cluster.run_until(lambda: blocker.token_ids)
+    first = run_turn(cluster)
+    cluster.run_until(lambda: blocker.is_finished)
+    assert (count_cached_tokens(cluster, run_turn(cluster, first)) > 0) == is_shared
+
+
+def test_another_wallets_equal_prompt_is_placed_and_timed_as_if_nothing_were_cached():
+    def probe(cached_topic):
+        cluster = start_cluster([4, 4, 4])
+        run_turn(cluster, topic=cached_topic)
+        probes = [run_turn(cluster, topic=1, wallet_id=OTHER_WALLET_ID)]
+        probes += [open_turn(cluster, topic=1, wallet_id=OTHER_WALLET_ID) for _ in range(7)]
+        cluster.run_until(lambda: all(client.is_finished for client in probes))
+        cluster.advance_time(0.6)
+        jobs = [job for client in probes for job in list_jobs(cluster, client)]
+        assert cluster.get_assigned_worker(cluster.clients[0]) in [worker for worker, _ in jobs]
+        return [(worker.worker_id, state.emit_times[0]) for worker, state in jobs]
+
+    assert probe(cached_topic=1) == probe(cached_topic=2)
+
+
+def test_scope_differs_between_wallets_and_workers_and_outlasts_a_router():
+    cluster = start_cluster([1, 0, 0])
+    cluster.workers[0].router_urls += [router.url for router in cluster.routers]
+    clients = [run_turn(cluster), run_turn(cluster, wallet_id=OTHER_WALLET_ID)]
+    cluster.routers[0].kill()
+    cluster.advance_time(4)
+    later = run_turn(cluster, clients[0], router_index=1)
+    assert count_cached_tokens(cluster, later) > PROMPT_LENGTH
+    cluster.workers[0].drop()
+    cluster.add_worker(router=cluster.routers[1], cache_tokens=0)
+    cluster.advance_time(2)
+    clients.append(run_turn(cluster, router_index=1))
+    assert len({state.job.cache_scope for client in clients for _, state in list_jobs(cluster, client)}) == 3
+
+
+@pytest.mark.parametrize("fault", ["worker", "router", "pause"])
+def test_lost_holder_costs_only_a_miss(fault):
+    cluster = start_cluster([1, 1, 1], slot_count=1)
+    blocker = open_turn(cluster, topic=9, answer_length=60)
+    cluster.run_until(lambda: blocker.token_ids)
+    first = run_turn(cluster)
+    cluster.run_until(lambda: blocker.is_finished)
+    [holder] = list_holders(cluster, first)
+    router = holder.link.process.router
+    {"worker": holder.drop, "router": router.kill, "pause": router.pause}[fault]()
+    second = open_turn(cluster, first)
+    cluster.run_until(lambda: second.token_ids, timeout_seconds=1.5)
+    assert cluster.get_assigned_worker(second) is not holder
+
+
+@pytest.mark.parametrize(("shared_context_tokens", "is_accepted"), [(4000, True), (2000, False)])
+def test_hit_takes_an_extra_sequence_of_a_full_fleet_if_it_fits(shared_context_tokens, is_accepted):
+    cluster = start_cluster(
+        [1, 0, 0], slot_count=1, extra_sequence_count=2, shared_context_tokens=shared_context_tokens
+    )
+    first = run_turn(cluster)
+    blocker = open_turn(cluster, topic=9, answer_length=200, wallet_id=OTHER_WALLET_ID)
+    cluster.run_until(lambda: blocker.token_ids)
+    miss = open_turn(cluster, topic=2)
+    cluster.advance_time(1.5)
+    hit = open_turn(cluster, first)
+    cluster.advance_time(2)
+    assert (blocker.is_finished, bool(miss.token_ids), bool(hit.token_ids)) == (False, False, is_accepted)
+
+
+def test_holder_with_a_long_prefill_queue_is_passed_over():
+    cluster = start_cluster([2, 2, 2], slot_count=4)
+    first = run_turn(cluster)
+    [holder] = list_holders(cluster, first)
+    long_prompt = (*first.request.prompt_token_ids[:-1], *[3] * 3500)
+    cluster.open_stream(router=cluster.routers[0], prompt_token_ids=long_prompt, answer_length=5)
+    cluster.run_until(lambda: holder.agent.jobs)
+    second = run_turn(cluster, run_turn(cluster, topic=1, answer_length=1))
+    assert list_jobs(cluster, cluster.clients[-2])[0][0] is not holder
+    assert count_cached_tokens(cluster, second) >= PROMPT_LENGTH
+
+
+@pytest.mark.parametrize("service_tier", [None, "priority"], ids=["handoff", "standby"])
+def test_replacement_prefers_a_worker_with_an_earlier_turn(service_tier):
+    cluster = start_cluster([6, 6, 6], slot_count=1)
+    first = run_turn(cluster)
+    [holder] = list_holders(cluster, first)
+    holder.pause()
+    cluster.advance_time(0.9)
+    second = open_turn(cluster, first, answer_length=150, service_tier=service_tier)
+    cluster.advance_time(0.05)
+    holder.wake()
+    cluster.run_until(lambda: len(second.token_ids) > 40)
+    cluster.get_assigned_worker(second).drop()
+    cluster.run_until(lambda: second.is_finished)
+    cluster.advance_time(0.6)
+    assert cluster.get_assigned_worker(second) is holder
+    assert count_cached_tokens(cluster, second) > PROMPT_LENGTH
+
+
+@pytest.mark.parametrize("event", [None, "move", "outage"])
+def test_deleted_response_leaves_the_caches(event):
+    cluster = start_cluster([1, 0, 0], slot_count=1)
+    [worker] = cluster.workers
+    deleted, kept = run_turn(cluster), run_turn(cluster, topic=2)
+    if event:
+        cluster.routers[0].kill()
+    if event == "outage":
+        worker.pause()
+    cluster.advance_time(4)
+    assert list_holders(cluster, deleted) == [worker]
+    assert query_stream(cluster, cluster.routers[1], deleted, deletes=True) == "not_found"
+    if event == "outage":
+        cluster.advance_time(30)
+        worker.wake()
+    cluster.run_until(lambda: not list_holders(cluster, deleted), timeout_seconds=5)
+    assert list_holders(cluster, kept) == [worker]
+
+
+def test_workers_stop_saving_while_no_conversation_continues_and_start_again():
+    cluster = start_cluster([1, 0, 0], slot_count=1, prefill_tokens_per_second=8000, decode_tokens_per_second=200)
+    [worker] = cluster.workers
+    for topic in range(1, 16):
+        client = run_turn(cluster, topic=topic)
+    saves = [state.copy_seconds > 0 for state in worker.simulated_jobs]
+    assert (saves[1], saves[-1]) == (True, False)
+    for topic in range(20, 30):
+        client = run_turn(cluster, topic=topic)
+        run_turn(cluster, topic=topic + 20)
+        client = run_turn(cluster, client)
+        run_turn(cluster, topic=topic + 20)
+    assert count_cached_tokens(cluster, client) > 0
+
+
+def test_cached_tokens_and_copies_do_not_change_the_measured_prefill_speed():
+    cluster = start_cluster([1, 0, 0], slot_count=1)
+    first = run_turn(cluster)
     [state] = [s.worker for process in cluster.list_processes() for s in process.core._registry.sessions.values()]
-    seconds_per_work, prepare_job = state.estimates.seconds_per_work, worker.generator.prepare_job
-
-    def prepare_cached_job(job):
-        job.prefill_position = 1500
-        prepare_job(job)
-
-    worker.generator.prepare_job = prepare_cached_job
-    run_turn(cluster, jobs, prompt_length=2000)
+    seconds_per_work = state.estimates.seconds_per_work
+    clients = [first, run_turn(cluster, topic=2)]
+    for _ in range(6):
+        clients = [run_turn(cluster, client) for client in clients]
     assert state.estimates.seconds_per_work == pytest.approx(seconds_per_work, rel=0.3)
 
 
-def test_conversation_key_depends_on_the_messages_up_to_the_first_question():
-    def compute_key(*contents):
-        messages = [ChatMessage(*pair) for pair in zip(("system", "user", "assistant", "user"), contents, strict=False)]
-        return compute_conversation_key(msgspec.msgpack.encode(GenerationRequest(messages=messages)))
-
-    assert compute_key("s", "a") == compute_key("s", "a", "b", "c")
-    assert len({compute_key("s", "a"), compute_key("s", "b"), compute_key("t", "a")}) == 3
+@pytest.mark.parametrize("cache_tokens", [None, 0], ids=["undeclared", "excess"])
+def test_invalid_cache_report_costs_the_connection(cache_tokens):
+    cluster = start_cluster([1, 0, 0], cache_tokens=cache_tokens)
+    [worker] = cluster.workers
+    for batch_index in range(2):
+        entries = [CachedContext(f"{batch_index}-{index}", 1) for index in range(MAX_CACHE_ENTRIES)]
+        worker.agent._link.send(CacheReport(entries, []))
+    cluster.run_until(lambda: len(worker.dial_times) > 1, timeout_seconds=1)

@@ -48,6 +48,8 @@ from nobleflow.router.core.load import (
 )
 from nobleflow.router.core.pacing import FramePacer
 from nobleflow.router.core.ticks import RELAY_PERIOD_TICKS, NoRuns, TickSchedule, TickTime, Timers
+from nobleflow.scheduling.caches.deletions import CacheDeletions
+from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
@@ -173,6 +175,8 @@ class RouterCore:
             self._permits,
             Ingress(random),
             OwnHealth(self._pauses),
+            CacheIndex(outbox, membership, cluster_version),
+            CacheDeletions(membership),
         )
         self._registry = WorkerRegistry(
             self._sessions, info, membership, self._reachability, vocabularies.by_model, random
@@ -199,6 +203,7 @@ class RouterCore:
             TokenStore(vocabulary_table, random),
             self._writers,
             PromptQuota(config.max_wallet_prompt_bytes, config.retention_seconds),
+            self._sessions.cache_deletions,
         )
         self._handoff_deadlines = context.handoff_deadlines
         self._leader_context = context
@@ -364,6 +369,7 @@ class RouterCore:
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
         self._permits.expire_leases(read_at, now)
+        self._sessions.cache_index.send_changes(now, is_loaded=self._ticks.tick_seconds > 0)
         if now >= self._next_stream_check_at:
             self._check_streams(read_at, now)
         if self._drain:
@@ -559,6 +565,8 @@ class RouterCore:
             segment.close_if_settled()
         self._adapt_batching()
         self._registry.slots.check_pools(now)
+        self._sessions.cache_index.remove_expired_prompts(now)
+        self._sessions.cache_deletions.check_timeouts(now)
         if self._drain is None:
             start_standbys(self._handoffs, lambda: (stream.standby for stream in self._streams.values()), now)
         self._publish_load()

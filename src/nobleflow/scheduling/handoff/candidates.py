@@ -237,6 +237,7 @@ class Candidates:
             and self.attempts.failure_count + len(self.attempts.suspects) < _MAX_DEMAND_FAILURES
             and not self._has_only_worker(primary),
             slack_seconds=slack_seconds,
+            conversation_key=self._context.directory.cache_index.find_conversation_key(stream.request, excluded_ids),
             needs_proven_worker=is_needed and self.attempts.needs_proven_worker,
             max_context_token_count=stream.prompt_token_count + stream.max_tokens,
             is_priority=stream.request.is_priority,

@@ -1,6 +1,6 @@
 """Acquires a slot for a stream of this process, for any purpose. policy/priorities.py has what differs between them.
 
-    ask this process's pool -> ask a wave of other pools -> ... -> no pool is left -> pause and repeat, or fail
+    ask a cache's holder -> ask this process's pool -> ask a wave of other pools -> ... -> pause and repeat, or fail
 
 The first offer ends an acquisition. A wave follows when the previous one is answered or late, and is as wide as all
 before it, so a round over n pools takes log n round trips. Neighbors come first: a message to them costs no frame.
@@ -56,6 +56,8 @@ class _Acquisition:
     """The pools that this round has asked, with None until they answer."""
     awaited_ids: set[ProcessId] = field(default_factory=set)
     next_wave_at: float = -inf
+    holder_registry_id: ProcessId | None = None
+    """Set while that pool is asked for the worker that has the context in its cache."""
 
 
 class SlotAcquirer:
@@ -94,6 +96,9 @@ class SlotAcquirer:
         if policy.retry_seconds is not None:
             self._has_queued_acquisitions = True
             self._outbox.request_flush()
+        elif (process_id := self._find_holder_registry(request)) is not None:
+            acquisition.holder_registry_id, acquisition.next_wave_at = process_id, now + _OFFER_TIMEOUT_SECONDS
+            self._outbox.send(process_id, replace(request, needs_cache_holder=True))
         elif pool and (process_id := pool.select_emptier_pool(request, self._random)):
             self._send_wave(acquisition, [process_id], now)
         else:
@@ -108,8 +113,14 @@ class SlotAcquirer:
     def request_quicker_slots(self, request: RequestSlot) -> None:
         """Ask the neighbors once, for a stream that has a slot. Their offers belong to no acquisition."""
         loads = self._directory.get_neighbor_loads(request.pool_key)
-        for process_id in self._sample_pools(loads, request, len(loads)):
-            self._outbox.send(process_id, request)
+        process_ids = [*self._sample_pools(loads, request, len(loads)), self._find_holder_registry(request)]
+        for process_id in dict.fromkeys(process_ids):
+            if process_id is not None:
+                self._outbox.send(process_id, request)
+
+    def _find_holder_registry(self, request: RequestSlot) -> ProcessId | None:
+        holder = self._directory.cache_index.find_holder(request)
+        return holder.registry_id if holder and holder.registry_id != self._outbox.local_id else None
 
     def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:
         """Return False if the offer holds a slot that no acquisition needs."""
@@ -120,6 +131,9 @@ class SlotAcquirer:
             return False
         if offer.worker_id is not None:
             self._complete(acquisition, sender_id, offer, now)
+        elif sender_id == acquisition.holder_registry_id:
+            acquisition.next_wave_at = -inf
+            self._advance(acquisition, now)
         elif sender_id in acquisition.denials:
             acquisition.awaited_ids.discard(sender_id)
             acquisition.denials[sender_id] = offer.denial
@@ -143,6 +157,7 @@ class SlotAcquirer:
                 self._advance(acquisition, now)
 
     def _advance(self, acquisition: _Acquisition, now: float) -> None:
+        acquisition.holder_registry_id = None
         selective_until = max(acquisition.started_at + EXHAUSTION_SECONDS, acquisition.selective_until)
         if acquisition.request.is_stalling and now > selective_until:
             acquisition.request = replace(acquisition.request, avoids_contention=False)

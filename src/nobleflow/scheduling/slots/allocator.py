@@ -24,11 +24,15 @@ UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _LONG_STALL_SECONDS = 2.5
 _BUSY_POOL_SLOT_COUNT = 48
+_HIT_SLACK_SECONDS = 0.5
+"""Unless a stream is stalled, a hit may be this much later than a miss, because it saves the fleet a prefill."""
 _REVIEW_SECONDS = 1.0
 """A review reads the loads of half of all pools, and the history of each local worker."""
 
 _Slot = tuple[WorkerState, Job | None]
 """With the job that must be preempted for it."""
+_Hit = tuple[WorkerState | None, int]
+"""The worker that has the start of a context in its cache and could take the job, and the number of those tokens."""
 
 
 class SlotAllocator:
@@ -71,7 +75,10 @@ class SlotAllocator:
         limits_admission = POLICIES[request.priority].limits_admission
         if not limits_admission and (reserved_ids := pool.list_reserved_worker_ids(now)):
             request = _exclude_workers(request, reserved_ids)
-        slot = self._select_slot(pool, request, now, may_preempt=may_preempt and max_seconds is None)
+        holder, cached_count = hit = self._find_hit(pool, request) if request.conversation_key else (None, 0)
+        if request.needs_cache_holder and holder is None:
+            return OfferSlot(request.receipt, request.priority, denial="unsuitable")
+        slot = self._select_slot(pool, request, hit, now, may_preempt=may_preempt and max_seconds is None)
         if request.is_stalling and leader_id == self._local_id and (is_starved or not isinstance(slot, str)):
             slot = _find_first_prefill(pool, request, slot, now) or slot
         if isinstance(slot, str):
@@ -79,9 +86,8 @@ class SlotAllocator:
                 pool.record_unsuitable_slots(request, now)
             return OfferSlot(request.receipt, request.priority, denial=slot)
         worker, victim = slot
-        is_standby = request.priority is Priority.STANDBY
-        predict_seconds = worker.predict_standby_seconds if is_standby else worker.predict_first_token_seconds
-        seconds = predict_seconds(request.context_token_count, now)
+        cached_count *= worker is holder
+        seconds = _predict_ready_seconds(worker, request, cached_count, now)
         if request.is_stalling and request.avoids_contention and pool.used_slot_count > _BUSY_POOL_SLOT_COUNT:
             # A pool with many streams soon frees the slot of a typical worker.
             median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
@@ -91,7 +97,7 @@ class SlotAllocator:
         session = self._sessions[worker.worker_id]
         if victim:
             session.preempt_job(victim, now)
-        session.hold_slot(request, leader_id, now)
+        session.hold_slot(request, leader_id, now, cached_count)
         for job in list(worker.prefilling_jobs) if worker.standby_count else ():
             position = job.prefill_position
             if job.is_standby and placement.is_disruptive(pool.snapshot, worker, job.context_token_count, position):
@@ -130,10 +136,16 @@ class SlotAllocator:
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)
 
-    def _select_slot(self, pool: WorkerPool, request: RequestSlot, now: float, *, may_preempt: bool) -> _Slot | Denial:
-        policy, token_count = POLICIES[request.priority], request.context_token_count
+    def _select_slot(
+        self, pool: WorkerPool, request: RequestSlot, hit: _Hit, now: float, *, may_preempt: bool
+    ) -> _Slot | Denial:
+        policy = POLICIES[request.priority]
+        holder, cached_count = hit
         if policy.has_wallet_share:
-            if denial := pool.check_share(request.wallet_id, request.priority, now):
+            denial = pool.check_share(request.wallet_id, request.priority, now)
+            if denial == "full" and holder and not holder.free_slot_count:
+                return self._check_slot(pool, request, (holder, None), cached_count, now)  # It takes no free slot.
+            if denial:
                 return denial
         elif not policy.uses_headroom and pool.count_available_slots(request.priority) <= 0:
             return "full"
@@ -143,7 +155,12 @@ class SlotAllocator:
         )
         slot: _Slot | None = None
         has_free_slot = pool.free_slot_count > kept_count or (policy.uses_extra_sequences and pool.extra_worker_count)
-        if has_free_slot and (worker := self._select_worker(pool, request, now)):
+        worker = self._select_worker(pool, request, now) if has_free_slot else None
+        if holder and _prefers_holder(holder, cached_count, worker, request, now):
+            return self._check_slot(pool, request, (holder, None), cached_count, now)
+        if request.needs_cache_holder:
+            return "unsuitable"
+        if worker:
             slot = worker, None
         for priority in policy.preempts if may_preempt else ():
             slot = slot or _select_victim(pool.preemptible_jobs[priority], request, now)
@@ -151,8 +168,17 @@ class SlotAllocator:
             slot = next(((w, None) for w in pool.workers if w.has_overflow_slot and is_eligible(w, request)), None)
         if slot is None:
             return "unsuitable" if pool.free_slot_count > kept_count or pool.overflow_worker_count else "full"
+        return self._check_slot(pool, request, slot, cached_count * (slot[0] is holder), now)
+
+    def _check_slot(
+        self, pool: WorkerPool, request: RequestSlot, slot: _Slot, cached_count: int, now: float
+    ) -> _Slot | Denial:
+        policy, token_count = POLICIES[request.priority], request.context_token_count
         worker, max_seconds = slot[0], self._config.max_first_token_seconds
-        if policy.has_wallet_share and worker.estimates.predict_prefill_seconds(0, token_count) > max_seconds:
+        if (
+            policy.has_wallet_share
+            and worker.estimates.predict_prefill_seconds(cached_count, token_count) > max_seconds
+        ):
             # A long prefill makes all free slots of its worker useless, so it must fit the wallet's share with them.
             blocked_count = min(worker.free_slot_count, pool.count_available_slots(request.priority))
             if pool.count_slots_within_share(request.wallet_id, request.priority, now) < blocked_count:
@@ -160,7 +186,7 @@ class SlotAllocator:
         if request.avoids_contention and worker.predict_queue_seconds(now) > max_seconds:
             return "contended"
         avoids_disruption = request.avoids_contention or request.priority is Priority.STANDBY
-        if avoids_disruption and placement.is_disruptive(pool.snapshot, worker, token_count):
+        if avoids_disruption and placement.is_disruptive(pool.snapshot, worker, token_count, cached_count):
             return "contended"
         return slot
 
@@ -172,8 +198,6 @@ class SlotAllocator:
                 return None
             any_slot = token_count >= thresholds.ordinary_slot
             costs = placement.build_standby_costs(pool.snapshot, pool.get_rows(), request, now, uses_any_slot=any_slot)
-        elif holder := self._find_cache_holder(pool, request, now):
-            return holder
         elif (
             max_seconds is not None
             or (request.priority is Priority.HANDOFF and config.predictive_handoff)
@@ -190,18 +214,35 @@ class SlotAllocator:
             costs = np.array(random_costs), lambda _, cost: cost
         return _find_cheapest(pool.workers, costs, request)
 
-    def _find_cache_holder(self, pool: WorkerPool, request: RequestSlot, now: float) -> WorkerState | None:
-        """Return the worker of the conversation's previous turn, if that turn has ended and the worker is ready."""
-        worker_id, receipt = pool.affinity.find_previous_turn(request) or ("", "")
-        session = self._sessions.get(worker_id)
-        if session is None or session.pool is not pool:
-            return None
+    def _find_hit(self, pool: WorkerPool, request: RequestSlot) -> _Hit:
+        holder = self._directory.cache_index.find_holder(request)
+        if holder is None or (session := self._sessions.get(holder.worker_id)) is None or session.pool is not pool:
+            return None, 0
         worker = session.worker
-        is_cache_free = receipt not in worker.jobs or not worker.jobs[receipt].holds_slot
-        is_quick = not worker.is_slow and worker.predict_queue_seconds(now) <= self._config.max_first_token_seconds
-        return (
-            worker if is_cache_free and is_quick and worker.free_slot_count and is_eligible(worker, request) else None
-        )
+        if request.priority is Priority.STANDBY:
+            has_capacity = worker.idle_slot_count + worker.has_free_standby_slot > 0
+        else:
+            has_capacity = worker.free_slot_count > 0 or worker.extra_token_count >= request.max_context_token_count > 0
+        if not has_capacity or worker.is_slow or not is_eligible(worker, request):
+            return None, 0
+        return worker, max(0, min(holder.token_count, request.context_token_count - 1))
+
+
+def _prefers_holder(
+    holder: WorkerState, cached_count: int, other: WorkerState | None, request: RequestSlot, now: float
+) -> bool:
+    """Without `other`, the pool has no slot for such a request, so only a stream's extra sequence remains."""
+    if other is None:
+        return request.priority is not Priority.STANDBY and not holder.free_slot_count
+    slack_seconds = 0.0 if request.priority is Priority.HANDOFF else _HIT_SLACK_SECONDS
+    seconds = _predict_ready_seconds(holder, request, cached_count, now)
+    return seconds <= _predict_ready_seconds(other, request, 0, now) + slack_seconds
+
+
+def _predict_ready_seconds(worker: WorkerState, request: RequestSlot, cached_count: int, now: float) -> float:
+    if request.priority is Priority.STANDBY:
+        return worker.predict_standby_seconds(request.context_token_count, now, cached_count)
+    return worker.predict_first_token_seconds(request.context_token_count, now, None, cached_count)
 
 
 def _exclude_workers(request: RequestSlot, worker_ids: Iterable[str]) -> RequestSlot:

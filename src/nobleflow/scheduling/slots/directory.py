@@ -6,12 +6,16 @@ from nobleflow.cluster.interface import MembershipView, Peer
 from nobleflow.cluster.pool_load import PoolLoad, build_pool_key, is_digest_of_subset
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import NewStream
+from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.slots.capable_pool import CapablePool
 from nobleflow.scheduling.slots.pool import WorkerPool
 
 
 class PoolDirectory:
-    def __init__(self, local_pools: Mapping[str, WorkerPool], membership: MembershipView) -> None:
+    def __init__(
+        self, local_pools: Mapping[str, WorkerPool], membership: MembershipView, cache_index: CacheIndex
+    ) -> None:
+        self.cache_index = cache_index
         self.local_pools = local_pools
         self._membership = membership
         self._peer_worker_counts: dict[str, int] = {}

@@ -32,7 +32,6 @@ from nobleflow.scheduling.policy.standbys import (
 )
 from nobleflow.scheduling.slots.capable_pool import CapablePool
 from nobleflow.scheduling.slots.fair_share import WalletShares
-from nobleflow.scheduling.slots.prompt_caches import ConversationAffinity
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.worker_state import WorkerState
@@ -84,7 +83,6 @@ class WorkerPool:
         self._headroom_remainder = 0.0
         """The fraction of a slot that the pools with lower process ids leave of their headroom."""
         self.shares = WalletShares(config.max_first_token_seconds)
-        self.affinity = ConversationAffinity()
         self.is_losing_workers = False
         self._losses = LossMonitor(config.usual_loss_share_per_minute)
         self._first_prefills: dict[Job, WorkerState] = {}
@@ -185,7 +183,6 @@ class WorkerPool:
         worker.record_job(is_standby=request.priority is Priority.STANDBY)
         if request.priority is Priority.STANDBY:
             self._delay_budget -= worker.stream_count
-        self.affinity.record_turn(request, worker.worker_id, self.slot_count)
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
         ratio = compute_prefill_work(job.context_token_count) / self._typical_prefill_work
@@ -269,7 +266,7 @@ class WorkerPool:
     def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
         """Return the process to ask before this one, if any."""
         shares = self._exported_shares
-        if not shares or request.priority is not Priority.ADMISSION or self.affinity.find_previous_turn(request):
+        if not shares or request.priority is not Priority.ADMISSION or request.conversation_key:
             return None
         return random.choices([*shares, None], [*shares.values(), 1 - sum(shares.values())])[0]
 

@@ -20,7 +20,6 @@ from nobleflow.scheduling.messages import Denial, JobReport, OfferSlot, Priority
 from nobleflow.scheduling.policy.priorities import RETRY_SECONDS
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer
 from nobleflow.scheduling.slots.directory import PoolDirectory
-from nobleflow.scheduling.slots.prompt_caches import compute_conversation_key
 
 MAX_WAIT_SECONDS = 2.0
 """How long a request waits for a slot that a heavier wallet must give up, or whose worker is late."""
@@ -71,6 +70,8 @@ class SlotHolds:
             return False
         if (pool := self._directory.local_pools.get(pool_key)) is None:
             return False  # `models` has changed while the request waited.
+        if not is_wallet_denied and self._directory.cache_index.find_conversation_key(request):
+            return False  # It may get an extra sequence.
         denial = pool.check_share(request.wallet_id, Priority.ADMISSION, now)
         return denial is not None and (is_wallet_denied or denial != "below_share")
 
@@ -82,7 +83,7 @@ class SlotHolds:
             Priority.ADMISSION,
             wallet_id=request.wallet_id,
             avoids_contention=True,
-            conversation_key=compute_conversation_key(request.generation_request),
+            conversation_key=self._directory.cache_index.find_conversation_key(request),
             max_context_token_count=request.prompt_token_estimate + request.max_tokens,
         )
         hold = self.holds[receipt] = Hold(slot_request, now + MAX_WAIT_SECONDS)

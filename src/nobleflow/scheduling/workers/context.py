@@ -9,6 +9,8 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.worker import Claim, ClaimResult
+from nobleflow.scheduling.caches.deletions import CacheDeletions
+from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.trust.history import HistoryTable
 from nobleflow.scheduling.trust.penalties import Penalties
@@ -32,6 +34,8 @@ class SessionContext:
     permits: PermitCoordinator
     ingress: "Ingress[WorkerSession, Job]"
     health: OwnHealth
+    cache_index: CacheIndex
+    cache_deletions: CacheDeletions
     run_history: RunHistory = field(default_factory=RunHistory)
     token_hold_seconds: float = 0.0
     # The stream layer is built on top of the pools, and sets this afterwards.

@@ -7,6 +7,7 @@ from nobleflow.protocol.worker import (
     MAX_CLAIM_BURST,
     MAX_CLAIMS_PER_SECOND,
     Accepted,
+    CacheReport,
     Claim,
     ControlFrame,
     Hello,
@@ -53,7 +54,9 @@ class FrameDispatcher:
 
     def receive_frame(self, frame: ControlFrame) -> None:
         # Each parse is a pass through the token path, and an acceptance depends only on its own worker's reports.
-        if type(frame) is not Accepted or self._context.ingress.reports.may_have_message(self.worker_handle):
+        if type(frame) is not CacheReport and (
+            type(frame) is not Accepted or self._context.ingress.reports.may_have_message(self.worker_handle)
+        ):
             self._owner.parse_reports()
         session = self._session
         try:
@@ -89,6 +92,8 @@ class FrameDispatcher:
         match frame:
             case Accepted():
                 session.receive_accepted(frame, now)
+            case CacheReport():
+                session.receive_cache_report(frame, now)
             case Refused():
                 session.receive_refused(frame, now)
             case Preparing():

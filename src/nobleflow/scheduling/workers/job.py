@@ -18,6 +18,7 @@ class Job:
     """The prompt and the prefix. An estimate until the worker accepts."""
     row: JobRow = field(default_factory=lambda: JobRow(awaits_assign=True, reviewed_offset=-1))
     prompt_token_count: int = 0
+    cached_token_count: int = 0
     prefix_token_count: int = 0
     max_context_token_count: int = 0
     """The prompt plus `max_tokens`; 0 if that is unknown."""

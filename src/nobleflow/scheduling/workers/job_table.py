@@ -133,6 +133,7 @@ class JobTable:
             job.is_preparing,
             self._connection.secret_id if job.is_restored else "",
             self._context.outbox.has_recent_delay(now),
+            job.cached_token_count,
         )
         job.lease.send_renewal(self._context.outbox, report, now)
 

@@ -43,6 +43,7 @@ from nobleflow.scheduling.messages import (
     ReportTimeout,
     RequestSlot,
     StopJob,
+    UpdateCacheIndex,
 )
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 from nobleflow.scheduling.slots.allocator import SlotAllocator
@@ -86,7 +87,7 @@ class WorkerRegistry:
         self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
         """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
         self._guests = UnservedModelWorkers(membership, context.histories, self.move_worker, random)
-        self.directory = PoolDirectory(self.pools, membership)
+        self.directory = PoolDirectory(self.pools, membership, context.cache_index)
         self._router_urls = {self._guest_pool: RouterUrls(info, membership, None, random)}
         """Also of the pools of removed models, whose workers are guests."""
         self._evacuation = Evacuation(context, membership, reachability, self.move_worker, self._get_session)
@@ -171,6 +172,8 @@ class WorkerRegistry:
         session.is_closed = True
         session.jobs.abandon_jobs("detached" if keeps_jobs else "lost", self._context.clock.monotonic())
         session.abandon_harm_reports()
+        if session.cache:
+            session.cache.close(self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
         if not keeps_jobs and not self.slots.is_draining:
             session.pool.record_loss(session.worker, self._context.clock.monotonic())
@@ -218,7 +221,7 @@ class WorkerRegistry:
 
     def _send_welcome(self, session: WorkerSession) -> None:
         urls = session.advertised_urls = self._get_router_urls(session).select_urls(session.advertised_urls)
-        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls, True))
+        session.connection.send_frame(Welcome(session.worker.worker_id, self._info.router_id, *urls, True, True))
 
     # Slots and jobs.
 
@@ -233,6 +236,8 @@ class WorkerRegistry:
             self._context.outbox.send(sender_id, self.slots.grant_slot(message, sender_id, now))
         elif isinstance(message, ConfirmJobGroup):
             self._context.leases.confirm_group(sender_id, message.refused_ids, now)
+        elif isinstance(message, UpdateCacheIndex):
+            self._context.cache_index.receive_update(sender_id, message, now)
         elif isinstance(message, ReportTimeout):
             self._record_timeout(message, now)
         elif isinstance(message, QuarantineWorker):
@@ -257,7 +262,7 @@ class WorkerRegistry:
             granted_id = message.granted_id if type(message) is RenewJob else 0
             self._context.leases.confirm_lease(job.lease, sender_id, granted_id, now)
             if type(message) is PrepareJob:
-                session.prepare_job(job, message, now)
+                session.prepare_job(job, sender_id, message, now)
             elif type(message) is ExtendJob:
                 session.extend_job(job, message, now)
             elif type(message) is AssignJob:

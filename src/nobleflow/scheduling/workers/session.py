@@ -8,10 +8,13 @@ from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import expect_report
 from nobleflow.protocol.worker import (
+    CONTEXT_CACHE,
+    MAX_CACHE_ENTRIES,
     MAX_JOBS,
     MAX_RUN_TOKENS,
     Accepted,
     Assign,
+    CacheReport,
     Extend,
     Hello,
     JobStatus,
@@ -22,6 +25,8 @@ from nobleflow.protocol.worker import (
     Stop,
     is_long_request,
 )
+from nobleflow.scheduling.caches.keys import compute_cache_scope
+from nobleflow.scheduling.caches.worker_cache import WorkerCache
 from nobleflow.scheduling.interface import WorkerConnection
 from nobleflow.scheduling.messages import (
     AssignJob,
@@ -33,7 +38,6 @@ from nobleflow.scheduling.messages import (
 )
 from nobleflow.scheduling.policy.priorities import POLICIES
 from nobleflow.scheduling.slots.pool import WorkerPool
-from nobleflow.scheduling.slots.prompt_caches import CacheScopes
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.detector import FailureDetector
 from nobleflow.scheduling.workers.job import Job
@@ -42,6 +46,8 @@ from nobleflow.scheduling.workers.prompt_permits import ReleasePermit, ReportPre
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
+_MAX_COPY_SECONDS = 2.0
+"""A longer claim would extend the job's deadlines."""
 _TLS_RECORD_BYTES = 16 << 10
 """A worker notices a long `Prepare` once this much has arrived, and then reports."""
 _SLOW_DOWNLINK_BYTES_PER_SECOND = 250_000
@@ -63,7 +69,9 @@ class WorkerSession:
         self.worker = WorkerState(worker_id, hello, history, connection.max_slots, row, now)
         self.jobs = JobTable(context, pool, self.worker, connection)
         self.detector = FailureDetector(context, self.jobs, now)
-        self._cache_scopes = CacheScopes(connection.max_slots)
+        self.cache: WorkerCache | None = None
+        if CONTEXT_CACHE in hello.capabilities:
+            self.cache = WorkerCache(context.cache_index, context.cache_deletions, worker_id, connection.send_frame)
         self._long_prompt_wallet_ids: dict[str, str] = {}
         """By receipt, for each long `Prepare` without an answer. An entry outlasts its job."""
         self.outlasts_refusals = hello.outlasts_refusals
@@ -130,11 +138,18 @@ class WorkerSession:
         job.set_context_size(token_count)
         # Cached tokens are no sample of the worker's speed. The report of the last token ends the prefill.
         job.prefill_position = min(accepted.cached_token_count, job.context_token_count - 1)
+        job.cached_token_count = min(accepted.cached_token_count, accepted.prompt_token_count)
+        if accepted.copy_seconds:
+            job.row.copy_seconds = min(accepted.copy_seconds, _MAX_COPY_SECONDS)
         if worker.prefilling_jobs[0] is job:
             worker.prefill_progress_at = now
         worker.row.heard_at = now
         expect_report(worker.row)
         self.jobs.send_report(job, now)
+
+    def receive_cache_report(self, report: CacheReport, now: float) -> None:
+        if self.cache is None or not self.cache.apply_report(report, now):
+            raise ProtocolError(f"a cache needs the capability {CONTEXT_CACHE} and at most {MAX_CACHE_ENTRIES} entries")
 
     def receive_preparing(self, now: float) -> None:
         """Each job's leader bounds the time that this can gain."""
@@ -188,11 +203,11 @@ class WorkerSession:
 
     # Commands from leaders.
 
-    def hold_slot(self, request: RequestSlot, leader_id: int, now: float) -> None:
+    def hold_slot(self, request: RequestSlot, leader_id: int, now: float, cached_token_count: int = 0) -> None:
         lease = SourceLease(request.receipt, self._context.outbox.local_id, leader_id, now)
         job = Job(request.receipt, lease, max(1, request.context_token_count), wallet_id=request.wallet_id)
         job.priority = POLICIES[request.priority].job_priority
-        job.may_use_standby_slot = job.is_standby
+        job.may_use_standby_slot, job.prefill_position = job.is_standby, cached_token_count
         job.max_context_token_count, job.is_priority = request.max_context_token_count, request.is_priority
         config = self._context.config
         if config.interference_limit:
@@ -210,14 +225,14 @@ class WorkerSession:
         self.jobs.send_report(job, now, "lost", "preempted")
         self.stop_job(job, now)
 
-    def prepare_job(self, job: Job, command: PrepareJob, now: float) -> None:
+    def prepare_job(self, job: Job, leader_id: int, command: PrepareJob, now: float) -> None:
         if job.is_prepared:
             return
         self.jobs.mark_prepared(job, now)
         job.progress_at = now
         job.prefix_token_count = len(command.prefix_token_ids)
         self.jobs.set_urgent(job, is_urgent=job.prefix_token_count > 0 and not job.is_standby)
-        if not job.prefix_token_count and not job.is_standby:
+        if is_new_turn := not job.prefix_token_count and not job.is_standby:
             self.pool.record_new_stream(job, self.worker)
         if is_long_request(command.generation_request) if command.is_long is None else command.is_long:
             self._long_prompt_wallet_ids[job.receipt] = job.wallet_id
@@ -225,7 +240,11 @@ class WorkerSession:
                 del self._long_prompt_wallet_ids[next(iter(self._long_prompt_wallet_ids))]
         self.send_deferred_frames()  # A later `Stop` of this receipt would delete the new job.
         request = msgspec.Raw(command.generation_request)
-        scope = self._cache_scopes.assign_scope(job.wallet_id, job.receipt)
+        reuse_probability = 0.0
+        if self.cache:
+            reuse_probability = self.cache.record_job(
+                job.receipt, job.wallet_id, command.generation_request, leader_id, is_new_turn=is_new_turn
+            )
         self.connection.send_frame(
             Prepare(
                 job.receipt,
@@ -234,7 +253,8 @@ class WorkerSession:
                 command.prefix_token_ids,
                 job.max_chunk_seconds,
                 job.is_standby,
-                cache_scope=scope,
+                compute_cache_scope(job.wallet_id, self.worker.worker_id),
+                reuse_probability,
             )
         )
         first_read_bytes = min(len(command.generation_request), _TLS_RECORD_BYTES)

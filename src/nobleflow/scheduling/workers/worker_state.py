@@ -225,16 +225,19 @@ class WorkerState:
             if job.is_standby and last_job is None:
                 break
             seconds += self.estimates.predict_prefill_seconds(job.prefill_position, job.context_token_count)
+            seconds += job.row.copy_seconds
             if job is last_job:
                 break
         if seconds and (job := self.prefilling_jobs[0]).is_accepted:
             seconds -= min(now - self.prefill_progress_at, predict_full_chunk_seconds(self.row, job.row))
         return seconds
 
-    def predict_first_token_seconds(self, context_token_count: int, now: float, preempted: Job | None = None) -> float:
+    def predict_first_token_seconds(
+        self, context_token_count: int, now: float, preempted: Job | None = None, cached_token_count: int = 0
+    ) -> float:
         estimates = self.estimates
         wait_seconds = estimates.round_trip_seconds
-        prefill_seconds = estimates.predict_prefill_seconds(0, context_token_count)
+        prefill_seconds = estimates.predict_prefill_seconds(cached_token_count, context_token_count)
         if not estimates.is_prefill_measured:
             prefill_seconds *= _UNMEASURED_PREFILL_FACTOR
         if self.prefilling_jobs:
@@ -247,10 +250,10 @@ class WorkerState:
         # The epoch is granted after the worker accepts, so a short prefill waits for a second round trip.
         return max(wait_seconds + prefill_seconds, 2 * estimates.round_trip_seconds + _COMMIT_SECONDS)
 
-    def predict_standby_seconds(self, context_token_count: int, now: float) -> float:
+    def predict_standby_seconds(self, context_token_count: int, now: float, cached_token_count: int = 0) -> float:
         """Return the time until a new warm standby, which is last in the queue, would be ready."""
         queue_seconds = self.predict_queue_seconds(now, self.prefilling_jobs[-1]) if self.prefilling_jobs else 0.0
-        return queue_seconds + self.estimates.predict_prefill_seconds(0, context_token_count)
+        return queue_seconds + self.estimates.predict_prefill_seconds(cached_token_count, context_token_count)
 
     def _predict_standby_chunk_wait(self, now: float) -> float:
         """A warm standby's prefill yields only between chunks. Return the wait of a job that is sent now."""

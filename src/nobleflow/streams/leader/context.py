@@ -12,6 +12,7 @@ from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import ClusterMetadata, WalletLedger
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.protocol.versions import ClusterVersion
+from nobleflow.scheduling.caches.deletions import CacheDeletions
 from nobleflow.scheduling.handoff import HandoffContext
 from nobleflow.streams.admission.prompt_quota import PromptQuota
 from nobleflow.streams.admission.unpaid_work import UnpaidWork
@@ -63,6 +64,7 @@ class LeaderContext:
     token_store: TokenStore
     writers: "WriterTable[StreamLeader]"
     prompt_quota: PromptQuota
+    cache_deletions: CacheDeletions
     unpaid_work: UnpaidWork = field(default_factory=UnpaidWork)
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)

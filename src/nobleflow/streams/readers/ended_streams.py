@@ -44,6 +44,8 @@ class EndedStreams:
     def answer_request(self, process_id: ProcessId, request: _Request) -> None:
         key, journal, send = parse_receipt(request.receipt), self._table.journal, self._context.outbox.send
         item_state = journal.get_item_state(*key)
+        if is_deletion(request):  # Also for an expired stream, which a cache may outlast.
+            self._context.cache_deletions.record_deletion(request.receipt)
         if item_state == "expired" or (item_state == "deleted" and is_internal_query(request)):
             retention = "the stream's tokens are past their retention period"
             send(process_id, Refusal(_get_request_id(request), "expired", retention))
