@@ -1,6 +1,8 @@
 export interface FetchOptions {
   /** Without `/v1`. They are tried in this order. */
   routerUrls: string | string[];
+  /** With "key_hash", the API key decides which router is tried first. Default: "order". */
+  routerChoice?: "order" | "key_hash";
   /** The silence after which a stream is also read from another router; null turns that off. Default: 1200. */
   hedgeAfterMs?: number | null;
   /** The silence after which a connection has failed. Default: 3000. */

@@ -88,7 +88,7 @@ class Call {
   constructor(pool, request, body, init) {
     const { pathname, searchParams } = new URL(request.url);
     this.#pool = pool;
-    this.#failover = new Failover(pool, this.#closure.signal, body);
+    this.#failover = new Failover(pool, this.#closure.signal, body, request.headers.get("Authorization")?.replace(/^Bearer /, ""));
     this.#reader = new HedgedReader(this.#failover, this.#createAttempt);
     this.#method = request.method;
     // The path of the client's base URL, which may come from its environment, is replaced with /v1.

@@ -60,6 +60,7 @@ export class NobleflowClient {
   constructor(options: {
     routerUrls: string | string[];
     apiKey: string;
+    routerChoice?: "order" | "key_hash";
     hedgeAfterMs?: number | null;
     idleTimeoutMs?: number;
     retryTimeoutMs?: number;

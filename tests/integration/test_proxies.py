@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import ctypes
+import math
 import re
 import subprocess
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -16,10 +17,11 @@ import pytest
 from nobleflow.api.redirects import serve_weight
 from nobleflow.localcluster.system import require_privileges
 from nobleflow.network.event_loop import run_event_loop
+from nobleflow.protocol.credentials import sign_api_key
 from tests.support.integration.openai_clients import LANGUAGES, MESSAGES, Answer
 from tests.support.integration.operations import DEPLOY_DIRECTORY
 from tests.support.integration.probe import ProbeFactory
-from tests.support.integration.proxies import run_proxy
+from tests.support.integration.proxies import build_plaintext_config, run_proxy
 from tests.support.unit.api import (
     build_request,
     connect_socket,
@@ -28,7 +30,7 @@ from tests.support.unit.api import (
     wait_for_reader,
 )
 from tests.support.waiting import wait_until
-from tests.unit.api.fakes import API_KEY, MODEL, parse_events, serve_api
+from tests.unit.api.fakes import API_KEY, MODEL, SECRETS, parse_events, serve_api
 
 CLONE_NEWNET = 0x40000000
 NGINX_CONFIG = """
@@ -85,47 +87,104 @@ async def test_client_that_offers_http_2_to_haproxy_notices_a_cut_response(
             assert await curl.wait() != 0
 
 
-async def test_haproxy_deals_the_calls_of_a_plain_sdk_by_the_routers_weights(
-    tmp_path: Path, allocate_port: Callable[..., int]
-) -> None:
-    port, weight_ports, stats_port = allocate_port(), [allocate_port() for _ in range(3)], allocate_port()
-    balancers = [SimpleNamespace(router_shed_share=share) for share in (0.5, 0.0, 0.0)]
+class BalancedRouters:
+    """deploy/haproxy.cfg before three routers that would redirect every request."""
 
-    async def read_weight() -> int:
-        reader, writer = await asyncio.open_connection("127.0.0.1", stats_port)
-        with contextlib.closing(writer):
-            writer.write(b"get weight clients/router-1\n")
-            return int((await reader.read()).split()[0])
+    def __init__(self, stack: contextlib.AsyncExitStack) -> None:
+        self._stack = stack
+        self.balancers = [SimpleNamespace(router_shed_share=0.0) for _ in range(3)]
 
-    async def start_calls(count: int, expected_weight: int) -> list[int]:
-        async def has_weight() -> bool:
-            return await read_weight() == expected_weight
-
-        await wait_until(has_weight)
-        for _ in range(count):
-            call = sdk.chat.completions.create(model=MODEL.name, messages=MESSAGES, stream=True)
-            await stack.enter_async_context(await call)
-        return [len(router.stream_service.streams) for router in routers]
-
-    async with contextlib.AsyncExitStack() as stack:
-        routers = [await stack.enter_async_context(serve_api()) for _ in range(3)]
-        config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().partition("backend workers\n")[0]
-        config = config.replace("maxconn 100000", f"maxconn 200\n    stats socket ipv4@127.0.0.1:{stats_port}")
-        config = re.sub(r"(?m)^ *(default-server check|use_backend workers) .*", "", config)
-        config = re.sub(r":443 ssl crt \S+ alpn \S+", f"127.0.0.1:{port}", config)
-        for number, (router, weight_port, balancer) in enumerate(zip(routers, weight_ports, balancers, strict=True), 1):
-            config = re.sub(rf"router-{number}\.example.*", f"127.0.0.1:{router.port} agent-port {weight_port}", config)
+    async def start(self, config_file: Path, allocate_port: Callable[..., int]) -> None:
+        stack, port, self._stats_port = self._stack, allocate_port(), allocate_port()
+        self.routers = [await stack.enter_async_context(serve_api()) for _ in self.balancers]
+        weight_ports = [allocate_port() for _ in self.balancers]
+        for router, weight_port, balancer in zip(self.routers, weight_ports, self.balancers, strict=True):
             stack.callback(asyncio.create_task(serve_weight("127.0.0.1", weight_port, balancer)).cancel)
             router.context.redirects.set_targets(1.0, {"http://127.0.0.1:1": 1.0})
-        (tmp_path / "haproxy.cfg").write_text(config)
-        await stack.enter_async_context(run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"))
+        ports = zip(self.routers, weight_ports, strict=True)
+        config = build_plaintext_config(
+            port, [f"127.0.0.1:{router.port} agent-port {agent}" for router, agent in ports]
+        )
+        config = re.sub(r"(?m)^ *default-server check .*", "", config)
+        config_file.write_text(
+            config.replace("global\n", f"global\n    stats socket ipv4@127.0.0.1:{self._stats_port}\n")
+        )
+        await stack.enter_async_context(run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", config_file))
         headers = {"Nobleflow-Redirect": "true"}
         sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=API_KEY, default_headers=headers)
-        await stack.enter_async_context(sdk)
+        self._sdk = await stack.enter_async_context(sdk)
 
-        assert await start_calls(50, expected_weight=50) == pytest.approx([10, 20, 20], abs=1)
-        balancers[0].router_shed_share = 0.0
-        assert await start_calls(10, expected_weight=100) == pytest.approx([20, 20, 20], abs=1)
+    async def set_weight(self, weight: int) -> None:
+        """Of the first router."""
+
+        async def has_weight() -> bool:
+            return int((await self._run_command("get weight clients/router-1")).split()[0]) == weight
+
+        self.balancers[0].router_shed_share = 1 - weight / 100
+        await wait_until(has_weight)
+
+    def count_streams(self) -> list[int]:
+        return [len(router.stream_service.streams) for router in self.routers]
+
+    async def open_stream(self, api_key: str = API_KEY, headers: dict[str, str] | None = None) -> openai.AsyncStream:
+        completions = self._sdk.with_options(api_key=api_key).chat.completions
+        call = completions.create(model=MODEL.name, messages=MESSAGES, stream=True, extra_headers=headers)
+        return await self._stack.enter_async_context(await call)
+
+    async def find_router_index(self, api_key: str = API_KEY, headers: dict[str, str] | None = None) -> int:
+        """Send one request while no other is open."""
+
+        async def is_idle() -> bool:
+            rows = [line.split(",") for line in (await self._run_command("show stat")).splitlines()]
+            return all(row[4] == "0" for row in rows if row[0] == "clients")
+
+        await wait_until(is_idle)
+        for router in self.routers:
+            router.stream_service._keyed_streams.clear()
+        counts = self.count_streams()
+        await (await self.open_stream(api_key, headers)).close()
+        return [old != new for old, new in zip(counts, self.count_streams(), strict=True)].index(True)
+
+    async def _run_command(self, command: str) -> str:
+        reader, writer = await asyncio.open_connection("127.0.0.1", self._stats_port)
+        with contextlib.closing(writer):
+            writer.write(f"{command}\n".encode())
+            return (await reader.read()).decode()
+
+
+@pytest.fixture
+async def haproxy(tmp_path: Path, allocate_port: Callable[..., int]) -> AsyncIterator[BalancedRouters]:
+    async with contextlib.AsyncExitStack() as stack:
+        routers = BalancedRouters(stack)
+        await routers.start(tmp_path / "haproxy.cfg", allocate_port)
+        yield routers
+
+
+async def test_haproxy_spreads_the_calls_of_one_busy_key_by_the_routers_weights(haproxy: BalancedRouters) -> None:
+    for weight, call_count, fair_counts in [(50, 50, [10, 20, 20]), (100, 10, [20, 20, 20])]:
+        await haproxy.set_weight(weight)
+        for _ in range(call_count):
+            await haproxy.open_stream()
+        counts = zip(haproxy.count_streams(), fair_counts, strict=True)
+        assert all(count <= math.ceil(1.05 * fair_count) + 1 for count, fair_count in counts), haproxy.count_streams()
+
+
+async def test_haproxy_keeps_each_key_on_its_router_unless_that_lowers_its_weight(haproxy: BalancedRouters) -> None:
+    api_keys = [sign_api_key(SECRETS, f"wallet-{index}", "key") for index in range(60)]
+    indexes = [await haproxy.find_router_index(api_key) for api_key in api_keys]
+    assert set(indexes) == {0, 1, 2}
+    assert [await haproxy.find_router_index(api_key) for api_key in api_keys] == indexes
+
+    await haproxy.set_weight(30)
+    new_indexes = [await haproxy.find_router_index(api_key) for api_key in api_keys]
+    assert {old for old, new in zip(indexes, new_indexes, strict=True) if old != new} == {0}
+
+
+async def test_haproxy_sends_repeats_to_other_routers_than_the_keys(haproxy: BalancedRouters) -> None:
+    first_indexes = {await haproxy.find_router_index(headers={"Idempotency-Key": key}) for key in "abc"}
+    assert len(first_indexes) == 1
+    for headers in ({"Idempotency-Key": "a"}, {"X-Stainless-Retry-Count": "1"}):
+        assert len({await haproxy.find_router_index(headers=headers) for _ in range(12)}) == 3
 
 
 def build_haproxy_config(router_port: int) -> str:

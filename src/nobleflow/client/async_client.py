@@ -16,6 +16,7 @@ from nobleflow.client.failover import (
     DEFAULT_HEDGE_AFTER_SECONDS,
     DEFAULT_IDLE_TIMEOUT_SECONDS,
     DEFAULT_RETRY_TIMEOUT_SECONDS,
+    RouterChoice,
     RouterPool,
 )
 from nobleflow.client.inherited_sockets import create_socket
@@ -41,6 +42,8 @@ _CANCELLATION_HEDGE_AFTER_SECONDS = 0.25
 class AsyncClient:
     """Tries `router_urls` in their order and stays with the one that answers. Create it inside the event loop.
 
+    With `router_choice="key_hash"`, the API key decides which router is tried first.
+
     Routers send a keepalive at least every second. After `hedge_after_seconds` without a byte, a stream is also read
     from another router, and the first to deliver is kept; None turns that off. A connection fails after
     `idle_timeout_seconds`. An operation gives up after failing on every router and for `retry_timeout_seconds`.
@@ -55,8 +58,11 @@ class AsyncClient:
         idle_timeout_seconds: float = DEFAULT_IDLE_TIMEOUT_SECONDS,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         ssl_context: ssl.SSLContext | None = None,
+        router_choice: RouterChoice = "order",
     ) -> None:
-        self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
+        self._pool = RouterPool(
+            router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds, router_choice, api_key
+        )
         if not (api_key.isascii() and api_key.isprintable()):
             raise ValueError("api_key must consist of printable ASCII characters")
         self._session = aiohttp.ClientSession(

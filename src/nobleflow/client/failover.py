@@ -3,6 +3,15 @@
 import random
 import time
 from collections.abc import Iterator, Sequence
+from typing import Literal, get_args
+
+from nobleflow.client.key_hashing import KeyHashing
+
+RouterChoice = Literal["order", "key_hash"]
+"""With `key_hash`, every client of an API key starts at the same router, so conversations keep their cached contexts
+and many clients spread evenly. It is not the default, because callers rely on the order to prefer a near router. Use it
+unless the routers differ in distance. See journal/conversations.md.
+"""
 
 DEFAULT_HEDGE_AFTER_SECONDS = 1.2
 DEFAULT_IDLE_TIMEOUT_SECONDS = 3.0
@@ -40,29 +49,39 @@ class RouterPool:
         hedge_after_seconds: float | None,
         idle_timeout_seconds: float,
         retry_timeout_seconds: float,
+        router_choice: RouterChoice = "order",
+        api_key: str = "",
     ) -> None:
+        if router_choice not in get_args(RouterChoice):
+            raise ValueError(f"{router_choice=} must be one of {get_args(RouterChoice)}")
         given_urls = [router_urls] if isinstance(router_urls, str) else router_urls
         urls = [url.rstrip("/").removesuffix("/v1") for url in given_urls]  # An SDK's base URL has that suffix.
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"{router_urls=} must be one or more URLs that start with http:// or https://")
         self.urls = list(dict.fromkeys(urls))
+        self.key_hashing = KeyHashing(self.urls) if router_choice == "key_hash" else None
+        self.api_key = api_key
         self.hedge_after_seconds = hedge_after_seconds
         self.idle_timeout_seconds = idle_timeout_seconds
         self.retry_timeout_seconds = retry_timeout_seconds
         self.preferred_url = urls[0]
-        """The router that answered last. New operations start there."""
+        """The router that answered last. Without `key_hashing`, new operations start there."""
         self.hedge_budget: float = MAX_HEDGE_BUDGET
         """A hedge that does not win costs 1, and none starts below 1. See journal/router-stalls.md."""
 
 
 class Failover:
-    def __init__(self, pool: RouterPool, body_bytes: int = 0) -> None:
+    def __init__(self, pool: RouterPool, body_bytes: int = 0, api_key: str = "") -> None:
         self.pool = pool
         self._body_bytes = body_bytes
         self._upload_seconds = min(body_bytes / _UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_SECONDS)
         self.response_timeout_seconds = RESPONSE_TIMEOUT_SECONDS + self._upload_seconds
         """It grows once a request's body has timed out at every router, because the request itself may be slow."""
-        self.router_url = pool.preferred_url
+        self._hashed_url = self.router_url = pool.preferred_url
+        if pool.key_hashing:
+            urls = pool.key_hashing.select_router(api_key or pool.api_key, starts_stream=body_bytes > 0)
+            self._hashed_url, self.router_url = urls
+        self._expected_url = self.router_url
         self.suggested_urls: Sequence[str] = ()
         """The routers that the last answer named. Only configured ones are used."""
         self.hedged_urls: set[str] = set()
@@ -103,6 +122,9 @@ class Failover:
         self._has_progressed, self._refusal_backoff_seconds = True, 0.0
         self._upload_seconds = 0.0
         self.pool.preferred_url = self.router_url
+        if self.router_url != self._expected_url and self.pool.key_hashing:
+            self._expected_url = self.router_url
+            self.pool.key_hashing.record_detour(self._hashed_url, self.router_url)
 
     def record_data(self) -> None:
         """Even a keepalive ends an outage, once its connection has outlasted the time in which a router refuses."""

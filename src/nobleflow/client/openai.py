@@ -24,6 +24,7 @@ from nobleflow.client.failover import (
     DEFAULT_HEDGE_AFTER_SECONDS,
     DEFAULT_IDLE_TIMEOUT_SECONDS,
     DEFAULT_RETRY_TIMEOUT_SECONDS,
+    RouterChoice,
     RouterPool,
 )
 from nobleflow.client.hedging import HedgedReader
@@ -59,6 +60,7 @@ class TransportOptions(TypedDict, total=False):
     hedge_after_seconds: float | None
     idle_timeout_seconds: float
     retry_timeout_seconds: float
+    router_choice: RouterChoice
     ssl_context: ssl.SSLContext | None
     proxy: str | None
 
@@ -86,11 +88,14 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         hedge_after_seconds: float | None = DEFAULT_HEDGE_AFTER_SECONDS,
         idle_timeout_seconds: float = DEFAULT_IDLE_TIMEOUT_SECONDS,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
+        router_choice: RouterChoice = "order",
         ssl_context: ssl.SSLContext | None = None,
         proxy: str | None = None,
     ) -> None:
         """The options are those of `nobleflow.client.AsyncClient`. The last two default to the environment's."""
-        self._pool = RouterPool(router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds)
+        self._pool = RouterPool(
+            router_urls, hedge_after_seconds, idle_timeout_seconds, retry_timeout_seconds, router_choice
+        )
         self._timed_out_calls = TimedOutCalls()
         self._streams: weakref.WeakKeyDictionary[_EventStream, asyncio.AbstractEventLoop] = weakref.WeakKeyDictionary()
         """Every call, from before its first attempt."""

@@ -83,7 +83,8 @@ class OpenAiCall:
         """The body of `request` must have been read."""
         self.is_finished = False
         """No further attempt is needed, or will be made."""
-        self.failover = Failover(pool, len(request.content))
+        api_key = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        self.failover = Failover(pool, len(request.content), api_key)
         self._pool = pool
         self._request = request
         self._timed_out_calls = timed_out_calls

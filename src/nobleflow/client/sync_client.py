@@ -12,6 +12,7 @@ from nobleflow.client.failover import (
     DEFAULT_HEDGE_AFTER_SECONDS,
     DEFAULT_IDLE_TIMEOUT_SECONDS,
     DEFAULT_RETRY_TIMEOUT_SECONDS,
+    RouterChoice,
 )
 from nobleflow.client.loop_thread import LoopThread
 from nobleflow.client.stream import AsyncStream
@@ -113,6 +114,7 @@ class Client:
         idle_timeout_seconds: float = DEFAULT_IDLE_TIMEOUT_SECONDS,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         ssl_context: ssl.SSLContext | None = None,
+        router_choice: RouterChoice = "order",
     ) -> None:
         async def create_client() -> AsyncClient:
             return AsyncClient(
@@ -122,6 +124,7 @@ class Client:
                 idle_timeout_seconds=idle_timeout_seconds,
                 retry_timeout_seconds=retry_timeout_seconds,
                 ssl_context=ssl_context,
+                router_choice=router_choice,
             )
 
         self._create_client = create_client

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import re
 import signal
 import subprocess
 import sys
@@ -24,8 +23,7 @@ from nobleflow.ledger.storage.postgres_log import HAS_LOG
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.ledger_scenarios import fetch_value
 from tests.support.integration.openai_clients import MESSAGES, read_journal_text
-from tests.support.integration.operations import DEPLOY_DIRECTORY
-from tests.support.integration.proxies import run_proxy
+from tests.support.integration.proxies import build_plaintext_config, run_proxy
 from tests.support.later_release import LATER_VERSIONS, build_later_source
 from tests.support.waiting import wait_until
 
@@ -117,14 +115,6 @@ class SdkLoad:
         return text
 
 
-def build_haproxy_config(port, routers):
-    """Return deploy/haproxy.cfg without TLS, and without the backend of the workers."""
-    config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200").partition("backend workers\n")[0]
-    config = re.sub(r" check-ssl| ssl verify .*|(?m:^ *(use_backend|server) .*)", "", config)
-    config = re.sub(r":443 ssl .* http/1.1", f"127.0.0.1:{port}", config)
-    return config + "".join(f"    server {router.node_id} {router.address}\n" for router in routers)
-
-
 async def start_release(cluster, node, source, **options):
     command = node.command[2:] if node.command[0] == "env" else node.command
     node.command = ["env", f"PYTHONPATH={source}", *command]
@@ -194,7 +184,7 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
         )
     cluster, port = probe.cluster, allocate_port()
     routers, ledger_nodes = cluster.routers, cluster.ledger_nodes
-    (tmp_path / "haproxy.cfg").write_text(build_haproxy_config(port, routers))
+    (tmp_path / "haproxy.cfg").write_text(build_plaintext_config(port, [router.address for router in routers]))
 
     async def replace_releases(nodes, source):
         for node in nodes:

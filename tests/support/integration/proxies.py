@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import re
 import socket
 import subprocess
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 
+from tests.support.integration.operations import DEPLOY_DIRECTORY
 from tests.support.waiting import wait_until
 
 
@@ -21,3 +23,11 @@ async def run_proxy(port: int, *command: object, **environment: str) -> AsyncIte
             yield
         finally:
             process.kill()
+
+
+def build_plaintext_config(port: int, servers: Iterable[str]) -> str:
+    """Return deploy/haproxy.cfg without TLS and workers. Each of `servers` is an address and its options."""
+    config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200").partition("backend workers\n")[0]
+    config = re.sub(r" check-ssl| ssl verify .*|(?m:^ *(use_backend|server) .*)", "", config)
+    config = re.sub(r":443 ssl .* http/1.1", f"127.0.0.1:{port}", config)
+    return config + "".join(f"    server router-{number} {server}\n" for number, server in enumerate(servers, 1))

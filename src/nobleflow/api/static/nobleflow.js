@@ -22,6 +22,10 @@ const CANCELLATION_HEDGE_AFTER_MS = 250;
 const HEDGE_INTERVAL_MS = 1200;
 // A hedge that does not win costs 1, and each operation earns HEDGE_BUDGET_PER_OPERATION. See journal/router-stalls.md.
 const MAX_HEDGE_BUDGET = 10;
+const MAX_LOAD_RATIO = 1.05;
+const MIN_BOUNDED_LOAD = 32;
+const TYPICAL_STREAM_MS = 15000;
+const DETOUR_MS = 600000;
 const HEDGE_BUDGET_PER_OPERATION = 0.1;
 
 export class NobleflowError extends Error {
@@ -304,10 +308,48 @@ async function handleFailure(failover, error) {
 // The exports that nobleflow.d.ts does not declare are for fetch.js.
 
 /** Returns what the operations of one client share. */
-export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000 }) {
+export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000, routerChoice = "order" }) {
   const urls = normalizeUrls([routerUrls]);
   if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
-  return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET };
+  if (!["order", "key_hash"].includes(routerChoice)) throw new TypeError(`routerChoice=${routerChoice} must be "order" or "key_hash"`);
+  const keyHashing = routerChoice === "key_hash" ? new KeyHashing() : null;
+  return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, keyHashing, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET };
+}
+
+/** Chooses an operation's first router by rendezvous hashing of its API key, with bounded load. See client/key_hashing.py. */
+class KeyHashing {
+  #loads = new Map();
+  #decayTime = performance.now();
+  #detours = new Map();
+
+  /** Returns the key's router, and the one to use for it. */
+  selectRouter(urls, apiKey, startsStream) {
+    const now = performance.now();
+    const decayFactor = Math.exp((this.#decayTime - now) / TYPICAL_STREAM_MS);
+    this.#decayTime = now;
+    const loads = (this.#loads = new Map(urls.map((url) => [url, (this.#loads.get(url) ?? 0) * decayFactor])));
+    const meanLoad = [...loads.values()].reduce((sum, load) => sum + load) / urls.length;
+    const maxLoad = startsStream ? Math.max(MIN_BOUNDED_LOAD, MAX_LOAD_RATIO * meanLoad) : Infinity;
+    const scores = urls.map((url) => (loads.get(url) <= maxLoad ? hashText(`${url} ${apiKey}`) : -1));
+    const url = urls[scores.indexOf(Math.max(...scores))];
+    loads.set(url, loads.get(url) + Number(startsStream));
+    const detour = this.#detours.get(url);
+    return [url, now < detour?.expiryTime ? detour.url : url];
+  }
+
+  recordDetour(url, answeringUrl) {
+    this.#detours.set(url, { url: answeringUrl, expiryTime: performance.now() + DETOUR_MS });
+  }
+}
+
+/** The platform's hashes are asynchronous, and missing on pages that are not served over TLS. */
+function hashText(text) {
+  let hash = 0;
+  for (const character of text) {
+    hash = Math.imul(hash ^ character.codePointAt(0), 0x9e3779b1);
+    hash ^= hash >>> 15;
+  }
+  return hash >>> 0;
 }
 
 /** Also removes the suffix of an SDK's base URL. */
@@ -333,15 +375,18 @@ export class Failover {
   #refusalBackoffMs = 0;
   #bodyBytes;
   #uploadMs;
+  #hashedUrl;
+  #expectedUrl;
 
-  constructor(pool, signal, body = "") {
+  constructor(pool, signal, body = "", apiKey = pool.apiKey) {
     this.pool = pool;
     this.#bodyBytes = new TextEncoder().encode(body).length;
     this.#uploadMs = Math.min(this.#bodyBytes / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
     // It grows once a request's body has timed out at every router, because the request itself may be slow.
     this.responseTimeoutMs = RESPONSE_TIMEOUT_MS + this.#uploadMs;
     this.signal = signal;
-    this.routerUrl = pool.preferredUrl;
+    [this.#hashedUrl, this.routerUrl] = pool.keyHashing?.selectRouter(pool.urls, apiKey, this.#bodyBytes > 0) ?? [null, pool.preferredUrl];
+    this.#expectedUrl = this.routerUrl;
     pool.hedgeBudget = Math.min(pool.hedgeBudget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET);
   }
 
@@ -375,6 +420,8 @@ export class Failover {
     this.#refusalBackoffMs = 0;
     this.#uploadMs = 0;
     this.pool.preferredUrl = this.routerUrl;
+    if (this.routerUrl !== this.#expectedUrl) this.pool.keyHashing?.recordDetour(this.#hashedUrl, this.routerUrl);
+    this.#expectedUrl = this.routerUrl;
   }
 
   /** Even a keepalive ends an outage, once its connection has outlasted the time in which a router refuses. */
