@@ -23,12 +23,14 @@ from nobleflow.dataplane.templates import (
 
 NO_BYTE = -1
 EVERY_TOKEN = 256
+MARKER_TEXT = "\0"
 
 _INITIAL_TEXT_BYTES = 4096
 _CHUNK_SIZE_DIGITS = 6
 _MAX_FILLED_BYTES_PER_TOKEN = 48
 """Its id, quotes, commas and two numbers. Once per run, this also covers the chunk's framing."""
 _CARRIAGE_RETURN, _LINE_FEED = b"\r\n"
+_MARKER_BYTES = np.frombuffer(MARKER_TEXT.encode(), np.uint8)
 
 
 @dataclass(slots=True, kw_only=True)
@@ -48,6 +50,8 @@ class TokenFormat:
     """A token whose visible text has this byte, or EVERY_TOKEN, is not written but passed to `intercept`."""
     intercept: Callable[[int, str], None] | None = None
     """It receives the token's offset and visible text, and may write and set another format."""
+    marker_token_id: int | None = None
+    """A control token whose kept text is MARKER_TEXT."""
 
 
 class _ReaderEvent(IntEnum):
@@ -70,6 +74,8 @@ class ReaderRow(TableRow):
     visible_size: Int32
     """The text beyond it is a stop string, or may begin one."""
     sent_size: Int32
+    marker_number: Int32
+    """`marker_token_id` + 1, or 0."""
     is_receiving: bool
     is_per_token: bool
     is_chunked: bool
@@ -181,6 +187,7 @@ class TokenOutput:
         row.is_per_token, row.keeps_text = token_format.is_per_token, token_format.keeps_text
         row.number_base, row.first_offset = token_format.number_base, token_format.first_offset
         row.intercepted_byte, self._intercept = token_format.intercepted_byte, token_format.intercept
+        row.marker_number = 0 if token_format.marker_token_id is None else token_format.marker_token_id + 1
 
     def set_enabled(self, is_enabled: bool) -> None:
         self.row.is_receiving = self._is_enabled = is_enabled
@@ -188,6 +195,10 @@ class TokenOutput:
     def read_text(self) -> str:
         """Return the whole text before any stop string. It requires `keeps_text`, like the next method."""
         return self._read_text(0, self.row.visible_size if self.row.is_stopped else self.row.text_size)
+
+    def read_visible_text(self, start: int) -> str:
+        """Return the text from the byte `start` on that is certain to precede any stop string."""
+        return self._read_text(start, self.row.visible_size)
 
     def read_held_text(self) -> str:
         """Return the end of the text if it was held back as the possible start of a stop string."""
@@ -262,13 +273,17 @@ def _render_tokens(
     patterns: Words,
 ) -> int:
     """Append the events of the tokens from index `start` up to `end`, or up to one that is intercepted."""
-    _, text_ends, text = tokens
+    token_ids, text_ends, text = tokens
     template = arena[reader.template_start : reader.template_start + reader.template_size]
     first_index, first_offset = start, int(reader.next_offset)
     for index in range(start, end):
         end_index, end_size = index, int(reader.visible_size)
         text_start, text_end = get_text_start(text_ends, index), get_item(text_ends, index)
-        if reader.keeps_text and _keep_text(reader, text, text_start, text_end, arena, patterns):
+        if reader.marker_number == get_item(token_ids, index) + 1:
+            is_intercepted = _keep_text(reader, _MARKER_BYTES, 0, len(_MARKER_BYTES), arena, patterns)
+        else:
+            is_intercepted = reader.keeps_text and _keep_text(reader, text, text_start, text_end, arena, patterns)
+        if is_intercepted:
             reader.is_receiving = False
         else:
             end_index, end_size = index + 1, int(reader.visible_size)
@@ -329,6 +344,7 @@ def _render_runs(
             event_count = append_event(events, event_count, _ReaderEvent.GAP.value, reader.handle, 0)
             continue
         text_size = reader.text_size + get_text_start(text_ends, end) - get_text_start(text_ends, start)
+        text_size += end - start if reader.marker_number else 0
         if reader.keeps_text and text_size > reader.text_capacity:
             reader.is_receiving = False
             event_count = append_event(events, event_count, _ReaderEvent.TEXT_CAPACITY.value, reader.handle, text_size)

@@ -66,6 +66,9 @@ class WriterEvent(IntEnum):
     EMPTY_TOKENS = 7
     IMPOSSIBLE_SPEED = 8
     EMPTY_ANSWER = 9
+    GRAMMAR_VIOLATION = 10
+    EARLY_STOP = 11
+    """The grammar does not accept the answer where the worker has ended it."""
 
 
 @define_row
@@ -81,6 +84,8 @@ class WriterRow(TableRow):
     """If not 0, the model's context is full at this offset, which is less than `max_tokens`."""
     first_entry: Int32
     vocabulary_size: Int32
+    matcher_index: Int32
+    """If not 0, the stream has a grammar, and only verified runs pass. See matchers.py."""
     first_token_at: float
     last_token_at: float
     """0 until there is a token."""
@@ -145,12 +150,12 @@ class WriterTable(Generic[Owner]):
         return self.table.list_owners(_list_unproven_writers(view_rows(Run, batch.runs), self.table.rows))
 
     def accept_runs(
-        self, batch: RunBatch, now: float
+        self, batch: RunBatch, now: float, *, is_verified: bool = False
     ) -> tuple[Iterator[tuple[int, RunBatch]], list[tuple[int, int, int]]]:
         """Return the runs to journal, by segment number, and the events, which must be handled after them."""
         table = self._vocabularies
         segment_numbers, runs, token_ids, events = _accept_runs(
-            *batch.view_arrays(), self.table.rows, table.boundaries, table.data, self._patterns.items, now
+            *batch.view_arrays(), self.table.rows, table.boundaries, table.data, self._patterns.items, now, is_verified
         )
         return split_runs(segment_numbers, runs, token_ids), list_events(events)
 
@@ -264,6 +269,7 @@ def _accept_runs(
     data: Bytes,
     patterns: Words,
     now: float,
+    is_verified: bool,
 ) -> tuple[Integers, Any, Words, Any]:
     _prefetch_entries(runs, token_ids, writers, boundaries)
     segment_numbers, accepted_runs = np.empty(len(runs), np.int64), create_runs(len(runs))
@@ -272,7 +278,7 @@ def _accept_runs(
     for run in runs:
         start, run_end = run_end, run_end + int(run.token_count)
         writer = find_row(writers, run.target)
-        if writer.epoch != run.epoch or not writer.is_open:
+        if writer.epoch != run.epoch or not writer.is_open or (writer.matcher_index and not is_verified):
             continue
         if run.offset > writer.next_offset:
             event_count = append_event(events, event_count, WriterEvent.GAP.value, writer.handle, 0)
