@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint requirements.lock
 # Tests with real processes mostly wait, so even two cores run three of them.
-TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 12 ? 12 : n)))
+TEST_PROCESSES ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 24 ? 24 : n)))
 # A test with a wall-clock limit gets four cores.
 REAL_TIME_TEST_PROCESSES ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 6 ? 6 : n)))
 # The tests start hundreds of interpreters, which must not compile the package again each time.
@@ -13,7 +13,7 @@ run_pytest = $(BIN)/pytest -m '$(1)' --numprocesses $(2) --dist $(3) --durations
 FAST_PATH_SOURCES := $(wildcard tools/fastpath/src/*)
 CPP_SOURCES := $(FAST_PATH_SOURCES) $(wildcard tests/simulation/fleet/model/*.h tests/simulation/fleet/model/*.cpp)
 
-.PHONY: demo dev check test test-parallel test-real-time lint format install fastpath lock clean
+.PHONY: demo dev check test test-parallel test-real-time lint format install install-tools compile fastpath lock clean
 
 demo: .venv/installed
 	@$(BIN)/nobleflow demo
@@ -22,8 +22,9 @@ dev: .venv/installed
 	@$(BIN)/nobleflow dev
 
 # No test of these directories starts a cluster's processes, so each core runs one.
+# The short unit tests come last, and fill the time in which the longest simulations end.
 check: lint
-	$(BIN)/pytest -m "not real_time" --numprocesses auto --dist worksteal tests/unit tests/simulation
+	$(BIN)/pytest -m "not real_time" --numprocesses auto --dist load --maxschedchunk 2 tests/simulation tests/unit
 
 test: test-parallel
 	$(MAKE) test-real-time
@@ -45,14 +46,18 @@ format: .venv/installed-dev
 	$(BIN)/ruff format
 	$(BIN)/clang-format -i $(CPP_SOURCES)
 
-# Everything that the tests need.
-install: .venv/installed-dev
+# Everything that the tests need. `make --jobs` runs two steps at a time.
+install: .venv/installed-dev install-tools
+	$(MAKE) compile fastpath
+
+install-tools:
 	scripts/install-postgres
 	scripts/install-test-tools
 	scripts/install-llama-server
 	npm ci --prefix clients/javascript --no-audit --no-fund
+
+compile: .venv/installed
 	$(BIN)/nobleflow compile
-	$(MAKE) fastpath
 
 # `nobleflow bench` with its native module, which needs a C++20 compiler and OpenSSL 3's headers.
 fastpath: .venv/installed-fastpath
