@@ -88,6 +88,8 @@ class _Plateau:
     started_at: float
     latency_seconds: float
     peak_window: int
+    large_window_at: float
+    """When a batch was last answered whose window was not well below `peak_window`."""
 
 
 class CallQueue:
@@ -175,12 +177,15 @@ class CallQueue:
             if latency < target:
                 window = max(window, self._window)  # `used_window` may be small only for lack of calls.
         elif plateau is None or abs(latency / plateau.latency_seconds - 1) > _PLATEAU_TOLERANCE:
-            self._plateau = _Plateau(now, latency, used_window)
+            self._plateau = _Plateau(now, latency, used_window, now)
         else:
             plateau.peak_window = max(plateau.peak_window, used_window)
+            if used_window > max(_PROBED_WINDOW_SHARE * plateau.peak_window, _MIN_SHRINKABLE_WINDOW):
+                plateau.large_window_at = now
             if now > plateau.started_at + 2 * latency and latency < MAX_BASE_LATENCY_SECONDS:
                 # Every client has reacted by now. A smaller window shows whether the latency depends on the load.
                 window = min(window, used_window / _GROWTH_FACTOR)
-                if used_window <= max(_PROBED_WINDOW_SHARE * plateau.peak_window, _MIN_SHRINKABLE_WINDOW):
+                # One small batch proves nothing, because it waited behind the calls of the large ones.
+                if now > plateau.large_window_at + latency:
                     self._base_latency_seconds, window = latency, plateau.peak_window
         self._window = ceil(min(window, max(BASE_WINDOW, 2 * used_window)))

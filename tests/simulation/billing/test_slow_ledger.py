@@ -60,3 +60,13 @@ def test_wallet_that_overloads_the_ledger_shuts_out_no_other_and_its_repeats_are
 
         assert sum(caller.is_accepted for caller in callers) > 0.7 * len(callers)
         assert {client.responses[0].status for client in repeats} - {200} == {503}
+
+
+def test_lasting_mild_overload_keeps_the_ledger_useful(monkeypatch):
+    """Its latency is nearly constant, which must not be mistaken for that of a distant ledger."""
+    monkeypatch.setattr("tests.simulation.cluster.slow_ledger.ANSWER_LENGTH", 2)
+    with run_load(23, "native") as load:
+        load.service.operations_per_second = 40
+        load.cluster.advance_time(60)
+        rates = load.measure_rates(40)
+        assert rates["accepted"] > 0.65 * load.service.operations_per_second / 2, rates
