@@ -8,6 +8,8 @@ OTHER_WORK_SHARE = 0.25
 MIN_BATCH_SECONDS = 0.001
 """Passes without other work are short, so the queues also get all time that would be idle."""
 MAX_BATCH_SECONDS = 0.02
+BACKLOG_FACTOR = 3.0
+"""Users whose requests are not even refused keep retrying, which costs more in the end (journal/cpu-overload.md)."""
 BURST_WORK_SHARE = 1.5
 MAX_CREDIT_SECONDS = 0.75
 CREDIT_PER_SECOND = 0.2
@@ -35,12 +37,18 @@ class BatchBudget:
         """Return how much of the thread's `cpu_seconds` was not for the queues."""
         return cpu_seconds - self._queue_seconds
 
-    def choose_batch_seconds(self, other_seconds: float, now: float, is_startup_delayed: Callable[[], bool]) -> float:
-        """`other_seconds` is the other work since the table's previous batch."""
+    def choose_batch_seconds(
+        self, other_seconds: float, now: float, is_startup_delayed: Callable[[], bool], backlog_user_share: float = 0.0
+    ) -> float:
+        """`other_seconds` is the other work since the table's previous batch.
+
+        `backlog_user_share` is 0 unless the table has a backlog, and then the share of its work that is no flood.
+        """
         credit_seconds = self._credit_seconds + CREDIT_PER_SECOND * (now - self._credited_at)
         self._credit_seconds, self._credited_at = min(max(credit_seconds, 0.0), MAX_CREDIT_SECONDS), now
         if now < self._startup_end_time:
             return MIN_BATCH_SECONDS if is_startup_delayed() else STARTUP_BATCH_SECONDS
         burst_seconds = min(BURST_WORK_SHARE * other_seconds, self._credit_seconds, STARTUP_BATCH_SECONDS)
         seconds = min(max(OTHER_WORK_SHARE * other_seconds, MIN_BATCH_SECONDS), MAX_BATCH_SECONDS)
+        seconds *= 1 + (BACKLOG_FACTOR - 1) * backlog_user_share
         return burst_seconds if burst_seconds > seconds and self._has_failing_peer() else seconds

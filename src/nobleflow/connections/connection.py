@@ -63,6 +63,9 @@ class ConnectionOwner(Protocol):
 
     def charge_task(self, connection: "Connection", cpu_seconds: float) -> None: ...
 
+    def charge_credential(self, connection: "Connection", cpu_seconds: float) -> None:
+        """`cpu_seconds` were used before the connection showed its credential."""
+
 
 class Connection:
     """The methods that asyncio's transports also have mean the same. None of them raises a socket's error."""
@@ -82,6 +85,7 @@ class Connection:
         "_source_name",
         "_unsent_bytes",
         "_urgent_mask",
+        "anonymous_seconds",
         "cause",
         "earliest_data_time",
         "earliest_input_time",
@@ -111,6 +115,8 @@ class Connection:
         self.read_count = 0
         self.used_seconds = 0.0
         """The CPU time since its handshake or its last authentication."""
+        self.anonymous_seconds: float | None = 0.0
+        """The CPU time since its cause became the source address, or None while its cause is a credential."""
         self.earliest_input_time = self.earliest_data_time = 0.0
         """Lower bounds for the arrival of the unread input, and of the last data that the protocol received."""
         self.max_unsent_bytes = 64 << 10
@@ -199,6 +205,9 @@ class Connection:
             self.cause.connection_count -= 1
             self.cause = self._owner.causes.acquire_cause(name or self._source_name)
             self.row.cause_handle = self.cause.handle
+            if name and self.anonymous_seconds:
+                self._owner.charge_credential(self, self.anonymous_seconds)
+        self.anonymous_seconds = None if name else 0.0
         if name:
             self.used_seconds = 0.0
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from heapq import heappop, heappush, heapreplace
 from itertools import count, takewhile
+from math import inf
 from typing import Generic, TypeVar
 
 from nobleflow.connections.causes import SenderRow
@@ -17,8 +18,12 @@ class ReadQueue(Generic[Item]):
     """The cause with the least debt is first. Among its items, the one with the lowest rank is."""
 
     def __init__(self, *, serves_newest_first: bool) -> None:
-        """`serves_newest_first` orders equal ranks. It suits dialers whose timeout would end during a long wait."""
-        self._sequence_numbers = count(0, -1 if serves_newest_first else 1)
+        """`serves_newest_first` orders equal ranks. It suits dialers whose timeout would end during a long wait.
+
+        Any queue does so while its items expire, because its oldest would expire during their service.
+        """
+        self._newest_first_until = inf if serves_newest_first else -inf
+        self._sequence_numbers = count(1)
         self._queued_times: dict[Item, float] = {}
         self._items: dict[int, list[tuple[float, int, Item]]] = {}
         """A heap for each cause's handle. Removed items stay until they are reached."""
@@ -38,7 +43,12 @@ class ReadQueue(Generic[Item]):
         if (items := self._items.get(cause.handle)) is None:
             items = self._items[cause.handle] = []
             heappush(self._causes, (cause.repaid_at, cause.handle, cause))
-        heappush(items, (rank, next(self._sequence_numbers), item))
+        sign = -1 if now < self._newest_first_until else 1
+        heappush(items, (rank, sign * next(self._sequence_numbers), item))
+
+    def compute_wait(self, now: float) -> float:
+        """Return that of the oldest item."""
+        return now - next(iter(self._queued_times.values()), now)
 
     def remove_item(self, item: Item) -> None:
         self._queued_times.pop(item, None)
@@ -58,6 +68,8 @@ class ReadQueue(Generic[Item]):
     def take_expired_items(self, now: float) -> list[Item]:
         expired = takewhile(lambda entry: now - entry[1] > MAX_QUEUED_SECONDS, self._queued_times.items())
         expired_items = [item for item, _ in expired]
+        if expired_items:
+            self._newest_first_until = max(self._newest_first_until, now + MAX_QUEUED_SECONDS)
         for item in expired_items:
             del self._queued_times[item]
         for items in self._items.values():

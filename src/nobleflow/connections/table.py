@@ -39,6 +39,8 @@ from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
 from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL
 
 CHECK_INTERVAL_SECONDS = 0.5
+BACKLOG_SECONDS = 1.0
+"""A longer wait in the read queue is an overload."""
 EVICTION_SHARE = 0.02
 """Of `max_connections`. Selecting them takes a pass over all connections."""
 
@@ -85,6 +87,10 @@ class ConnectionTable:
         self.is_deferred = True
         self.excess_seconds = 0.0
         """The CPU time of causes that were over their share."""
+        self.queue_seconds = self.user_seconds = 0.0
+        """All measured CPU time, and the part for credentials within their share, their handshakes included."""
+        self._checked_seconds = 0.0, 0.0
+        self._backlog_user_share = 0.0
         self.drop_counts: Counter[str] = Counter()
         self._budget = budget
         self._worker_input = worker_input
@@ -187,6 +193,11 @@ class ConnectionTable:
     def charge_task(self, connection: Connection, cpu_seconds: float) -> None:
         self._task_seconds += cpu_seconds
         self._charge_connection(connection, cpu_seconds)
+
+    def charge_credential(self, connection: Connection, cpu_seconds: float) -> None:
+        if not is_over_share(connection.cause, now := time.monotonic()):
+            self.user_seconds += cpu_seconds
+            charge_cause(connection.cause, cpu_seconds, now)
 
     # Input.
 
@@ -316,7 +327,9 @@ class ConnectionTable:
         """The limit is in elapsed time, because peers also wait while interrupts or other processes have the CPU."""
         now, other_seconds = time.monotonic(), self._budget.measure_other_work(cpu_seconds)
         new_seconds, self._other_seconds = other_seconds - self._other_seconds, other_seconds
-        return now + self._budget.choose_batch_seconds(new_seconds, now, self.is_startup_delayed)
+        return now + self._budget.choose_batch_seconds(
+            new_seconds, now, self.is_startup_delayed, self._backlog_user_share
+        )
 
     def _serve_connection(self, connection: Connection) -> None:
         connection.set_queued(False)
@@ -343,21 +356,33 @@ class ConnectionTable:
 
     def _charge_connection(self, connection: Connection, cpu_seconds: float) -> None:
         self._budget.record_queue_work(cpu_seconds)
+        self.queue_seconds += cpu_seconds
         if connection.protocol is None:
             return
         now = time.monotonic()
         connection.used_seconds += cpu_seconds
-        if is_over_share(connection.cause, now):
+        if is_excess := is_over_share(connection.cause, now):
             self.excess_seconds += cpu_seconds
+        if connection.anonymous_seconds is not None:
+            connection.anonymous_seconds += cpu_seconds
+        elif not is_excess:
+            self.user_seconds += cpu_seconds
         if charge_cause(connection.cause, cpu_seconds, now):
             connection.protocol.handle_excess_work()
 
     def _check_timeouts(self) -> None:
         self._check_timer = self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_timeouts)
         now = time.monotonic()
+        self._backlog_user_share = self._measure_user_share() * (self._read_queue.compute_wait(now) > BACKLOG_SECONDS)
         self._drop_connections(self._read_queue.take_expired_items(now), "queue_timeout")
         self.causes.remove_unused_causes(now)
         self._may_have_evictable_connection = True
+
+    def _measure_user_share(self) -> float:
+        """Return the users' share of the CPU time since the previous call."""
+        queue_seconds, user_seconds = self._checked_seconds
+        self._checked_seconds = self.queue_seconds, self.user_seconds
+        return min((self.user_seconds - user_seconds) / max(self.queue_seconds - queue_seconds, _MIN_TASK_SECONDS), 1.0)
 
     # Admission.
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
@@ -75,6 +76,52 @@ def test_equal_ranks_are_ordered_by_arrival(serves_newest_first, expected_order)
         queue.add_item(item, cause, rank, now=0.0)
     queue.remove_item("c")
     assert "".join(queue.take_items()) == expected_order
+
+
+def test_queue_serves_its_newest_items_first_while_others_expire():
+    queue, cause = ReadQueue(serves_newest_first=False), CpuUsageBySender().acquire_cause("source")
+
+    def add_items(items, now):
+        queue.take_expired_items(now)
+        for item in items:
+            queue.add_item(item, cause, 0, now)
+
+    for items, now in (("x", 0), ("ab", 3), ("cd", 4.5)):
+        add_items(items, now)
+    assert "".join(queue.take_items()) == "dcab"
+    add_items("ef", 9)
+    assert "".join(queue.take_items()) == "ef"
+
+
+@pytest.mark.parametrize(("wallet_count", "expected_share"), [(900, 3 / 7), (1, 0.28), (0, 0.2)])
+async def test_backlog_gets_more_of_a_saturated_cpu_only_for_users(
+    cpu_clock, monkeypatch, wallet_count, expected_share
+):
+    """One wallet counts as a user only for its own tenth of the CPU."""
+
+    def handle_data(protocol, data):
+        cpu_clock.seconds += 0.001
+        if wallet_count:
+            handshakes.append(protocol.connection)
+
+    monkeypatch.setattr("nobleflow.connections.table.CHECK_INTERVAL_SECONDS", 600)
+    handshakes, wallet_indexes = [], count()
+    async with serve_echo() as server:
+        server.handle_data, table = handle_data, server.table
+        for client_socket in await connect_sockets(server, 900):
+            client_socket.send(b"request")
+        await wait_until(lambda: table.queued_count)
+        for _ in range(4):
+            started_at, queue_seconds = cpu_clock.seconds, table.queue_seconds
+            while cpu_clock.seconds < started_at + 0.55:
+                cpu_clock.seconds += 0.04
+                await asyncio.sleep(0)
+                while handshakes:
+                    handshakes.pop().set_cause(f"wallet {next(wallet_indexes) % wallet_count}")
+            table._check_timer.cancel()
+            table._check_timeouts()
+        share = (table.queue_seconds - queue_seconds) / (cpu_clock.seconds - started_at)
+    assert share == pytest.approx(expected_share, abs=0.04)
 
 
 async def test_other_causes_and_light_connections_of_the_same_source_precede_a_flood(cpu_clock):

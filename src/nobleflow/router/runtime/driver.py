@@ -32,6 +32,7 @@ from nobleflow.router.runtime.defects import call_core, guard_methods
 from nobleflow.router.runtime.peer_frames import CoreBatch, PeerFrame, decode_peer_frame, encode_peer_frame
 from nobleflow.router.runtime.retirement import RetiringMembership
 from nobleflow.router.runtime.security import Security
+from nobleflow.router.runtime.utilization import CpuClocks, compute_utilization
 from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
 
 UTILIZATION_INTERVAL_SECONDS = 0.25
@@ -65,9 +66,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
-        self._utilization_sample = (time.monotonic(), time.thread_time(), 0.0)
         self._read_runnable_seconds = read_runnable_seconds
-        self._runnable_seconds = read_runnable_seconds()
         random = Random()
         self.membership = Membership(
             info=info,
@@ -107,6 +106,7 @@ class Driver:
         self.core = guard_methods(core)
         budget = BatchBudget(lambda: bool(core.journal.list_failing_peers()))
         self.client_connections, self.worker_connections = ConnectionTable(budget), ConnectionTable(budget, self.core)
+        self._clocks = self._read_clocks()
         self.read_worker_sockets = self.worker_connections.poll
         self.defer_worker_reads = self.worker_connections.set_deferred
 
@@ -125,20 +125,21 @@ class Driver:
             self._loop.call_later(delay_seconds / 4, clients.poll_without_accepting)
 
     def _measure_utilization(self) -> None:
-        """The work of a cause beyond its share yields to streams, so it is no reason to refuse them."""
-        now, (sample_time, sample_cpu_seconds, sample_excess_seconds) = time.monotonic(), self._utilization_sample
-        if now - sample_time >= UTILIZATION_INTERVAL_SECONDS:
-            cpu_seconds = time.thread_time()
-            excess_seconds = self.client_connections.excess_seconds + self.worker_connections.excess_seconds
-            self._utilization_sample = (now, cpu_seconds, excess_seconds)
-            self.cpu_utilization = min((cpu_seconds - sample_cpu_seconds) / (now - sample_time), 1.0)
-            excess_utilization = (excess_seconds - sample_excess_seconds) / (now - sample_time)
-            self.core.report_cpu_utilization(self.cpu_utilization - excess_utilization)
-            previous_seconds, self._runnable_seconds = self._runnable_seconds, self._read_runnable_seconds()
-            busy_ratio = min((self._runnable_seconds - previous_seconds) / (now - sample_time), 1.0)
+        if time.monotonic() - self._clocks.wall_seconds >= UTILIZATION_INTERVAL_SECONDS:
+            start, self._clocks = self._clocks, self._read_clocks()
+            utilization = compute_utilization(start, self._clocks)
+            self.cpu_utilization = utilization.cpu_ratio
+            self.core.report_cpu_utilization(utilization.stream_ratio)
             reader_count = self.core.stream_service.count_readers()
-            queued_count = 0 if excess_utilization else self.client_connections.queued_count
-            self.membership.balancer.record_busy_ratio(busy_ratio - excess_utilization, reader_count, queued_count)
+            queued_count = 0 if utilization.has_flood else self.client_connections.queued_count
+            self.membership.balancer.record_busy_ratio(utilization.busy_ratio, reader_count, queued_count)
+
+    def _read_clocks(self) -> CpuClocks:
+        clients, workers = self.client_connections, self.worker_connections
+        times = time.monotonic(), time.thread_time(), self._read_runnable_seconds()
+        return CpuClocks(
+            *times, clients.queue_seconds + workers.queue_seconds, clients.user_seconds + workers.user_seconds
+        )
 
     def call_later(self, delay: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay, call_core, callback)
