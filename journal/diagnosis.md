@@ -23,6 +23,18 @@ After a takeover, the phases span two routers' clocks, and include their offset.
 ## Cost
 A receipt grows by the field and its header: 16 bytes for a typical stream.
 
+The router's cost, with the moderation hook unused, comes from `benchmarks/request_cost.py` on a loaded machine. It leaves out sockets, TLS and the ledger.
+
+| Method | Before | After |
+|---|---|---|
+| Bytecodes for each request, apart from its tokens | 24,608 | 24,939 |
+| Microseconds for the same, run alternately | 2,106, 1,708, 2,244 | 2,410, 2,304, 2,345 |
+| The same, with both versions running at once on the same two cores | 3,057, 1,927, 2,139 | 3,019, 2,024, 2,178 |
+
+The alternating runs looked like a loss of 16%, but the old version alone varies by more than that. In the simultaneous runs, which share the machine's noise, the mean difference is 33 µs.
+Timers around the added functions gave 18 µs in two runs: 11 for the diagnosis, 4 for the phases and 3 for `screen_request`. A whole stream with its tokens
+took 6,500 to 7,000 µs in those runs, so the cost is 0.3 to 0.5%.
+
 ## Verification
 `tests/simulation/streams/test_diagnosis.py` compares each phase with the client's times, through a wait for a slot, a ledger outage, a lost worker, a lost leader and
 a restart of all routers before the settlement. `tests/integration/test_moderation_and_diagnosis.py` reads it with every router down.

@@ -32,6 +32,11 @@ Rendering and encoding the input takes this much of the router's CPU, in five ru
 | 131,000 token ids | 22 to 37 |
 | 4,096 messages with 24,576 tool calls | 58 to 93 |
 
+On a local cluster with TLS, a flagged request of 4 kB cost its router 2.70, 1.69 and 2.22 ms of CPU, with an HTTPS service and the log's line. One that was refused
+before moderation cost 0.56, 0.57 and 0.71 ms. Each figure is the mean of 1,000 requests in sequence. So a call costs 1 to 2 ms on an idle router; it was not measured under load.
+
+With a service that took 2.5 s, the Python client's hedges caused three calls and one charge. A router's crash during the call caused two calls and one charge.
+
 [The diagnosis's entry](diagnosis.md#cost) has the cost for a router without the hook.
 
 ## Not done
