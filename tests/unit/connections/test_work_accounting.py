@@ -110,7 +110,8 @@ async def test_backlog_gets_more_of_a_saturated_cpu_only_for_users(
         server.handle_data, table = handle_data, server.table
         for client_socket in await connect_sockets(server, 900):
             client_socket.send(b"request")
-        await wait_until(lambda: table.queued_count)
+        while not table.queued_count:
+            await asyncio.sleep(0)
         for _ in range(4):
             started_at, queue_seconds = cpu_clock.seconds, table.queue_seconds
             while cpu_clock.seconds < started_at + 0.55:
@@ -121,6 +122,7 @@ async def test_backlog_gets_more_of_a_saturated_cpu_only_for_users(
             table._check_timer.cancel()
             table._check_timeouts()
         share = (table.queue_seconds - queue_seconds) / (cpu_clock.seconds - started_at)
+        assert table.queued_count
     assert share == pytest.approx(expected_share, abs=0.04)
 
 
