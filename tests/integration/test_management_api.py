@@ -144,5 +144,6 @@ async def test_router_never_issues_what_it_has_just_revoked(shared_probe: Probe)
         reissue = await call_api(probe, "POST", f"/volunteers/{id_}/credentials", {}, router=router)
         enrollment = await call_api(probe, "POST", "/volunteers", {"worker_ids": [id_]}, router=router)
         assert enrollment["credentials"] == [reissue]
+        await call_api(probe, "POST", keys_path, {"key_id": id_}, router=router)
         await call_api(probe, "DELETE", f"{keys_path}/{id_}", router=router)
         assert (await send_request(probe, "POST", keys_path, {"key_id": id_}, router=router)).status == 409

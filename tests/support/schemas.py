@@ -10,11 +10,13 @@ import re
 import sys
 import tomllib
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 from msgspec import inspect
 
 from nobleflow.ledger.storage.interface import read_migrations, read_required_version
+from nobleflow.protocol.keys import KeyRefusal
 from nobleflow.protocol.versions import FIRST_VERSION, SUPPORTED_VERSIONS
 
 REPOSITORY = Path(__file__).parents[2]
@@ -54,6 +56,15 @@ CONSTANTS = {
 GATED_CHANGES = {
     # Only the HTTP handlers raise it, so it is in no peer message.
     "streams.messages.Refusal.code has the ungated addition 'content_policy_violation'": 2,
+    # Only the log, which needs version 2, has limits for keys.
+    **{
+        f"streams.messages.Refusal.code has the ungated addition {code!r}": 2
+        for code in ("budget_exceeded", "model_not_allowed", "rate_limit_exceeded")
+    },
+    **{
+        f"protocol.ledger.ReserveResult.status has the ungated addition {status!r}": 2
+        for status in ("budget_exceeded", *get_args(KeyRefusal))
+    },
 }
 """By a message of `find_incompatibilities`, the cluster version from which the source writes that change."""
 _EXPANDING_STATEMENT = re.compile(r"\s*(CREATE (TABLE|INDEX|VIEW) (?!.*REFERENCES).*)?", re.DOTALL)

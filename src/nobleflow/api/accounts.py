@@ -35,5 +35,9 @@ async def get_receipt(request: Request) -> Response:
             "refunded": info.refunded,
             "paid_worker_id": info.paid_worker_id,
             "paid_amount": info.paid_amount,
+            "prompt_token_count": info.prompt_token_count,
+            "prompt_credits": info.prompt_credits,
+            "output_credits_per_token": info.output_credits_per_token,
+            "worker_share_percent": info.worker_share_percent,
         }
     )

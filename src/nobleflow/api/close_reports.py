@@ -44,6 +44,10 @@ async def _find_reported_stream(context: ApiContext, wallet_id: str, key: str, r
     result = await call_ledger(context, CloseIdempotencyKey(wallet_id, key, int(context.ledger.get_receipt_time())))
     if result.status == "too_old":
         raise RequestError("unavailable", "this router's date is behind the ledger's; repeat the report")
+    if result.status == "request_rate_limit":
+        raise RequestError(
+            "overloaded", "the wallet has reported too many closes of unknown requests; repeat the report"
+        )
     if result.earlier_receipt is None:
         return None
     # A closed key also names a reservation that was withdrawn afterwards, whose stream no router would ever find.

@@ -3,9 +3,11 @@
 import re
 
 from nobleflow.api.http.messages import Response
+from nobleflow.api.rate_limits import RATE_LIMIT_HEADERS
 from nobleflow.api.routing import Request
 from nobleflow.protocol.credentials import verify_origin_token
 
+_EXPOSED_HEADERS = ", ".join(["Retry-After", "X-Request-Id", "X-Should-Retry", *RATE_LIMIT_HEADERS])
 _ORIGIN_PATTERN = re.compile(r"[!-~]{1,255}")
 _HEADER_LIST_PATTERN = re.compile(r"[A-Za-z0-9_, -]*")
 
@@ -17,7 +19,7 @@ def build_cors_headers(request: Request) -> dict[str, str]:
         return {}
     return {
         "Access-Control-Allow-Origin": origin,
-        "Access-Control-Expose-Headers": "Retry-After, X-Request-Id, X-Should-Retry",
+        "Access-Control-Expose-Headers": _EXPOSED_HEADERS,
         "Vary": "Origin",
     }
 

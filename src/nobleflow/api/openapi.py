@@ -21,7 +21,7 @@ from nobleflow.protocol import client_api
 
 routes = RouteList()
 
-_CREATION_ERRORS = (400, 401, 402, 404, 408, 409, 410, 413, 429, 503)
+_CREATION_ERRORS = (400, 401, 402, 403, 404, 408, 409, 410, 413, 429, 503)
 _READ_ERRORS = (401, 404, 410, 429, 503)
 _STREAM_SECURITY = ("apiKey", "resumeToken")
 _NATIVE_EVENTS = (

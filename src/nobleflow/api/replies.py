@@ -5,6 +5,7 @@ import logging
 from nobleflow.api.cors import build_cors_headers
 from nobleflow.api.http.messages import HttpError, Response
 from nobleflow.api.openai.errors import OPENAI_PATH_PREFIXES, OpenAiError, convert_refusal
+from nobleflow.api.rate_limits import build_rate_limit_headers
 from nobleflow.api.responses import ERROR_STATUSES, build_error_response, build_json_response, describe_refusal
 from nobleflow.api.routing import Request
 from nobleflow.protocol.errors import RequestError
@@ -16,6 +17,8 @@ def add_common_headers(request: Request, response: Response) -> Response:
     response.headers["X-Content-Type-Options"] = "nosniff"
     if request.receipt:
         response.headers["X-Request-Id"] = request.receipt
+    if request.limited_key:
+        response.headers.update(build_rate_limit_headers(request.limited_key))
     response.headers.update(build_cors_headers(request))
     if (split := request.context.closed_connections).share and split.select_target():
         response.keeps_connection = False

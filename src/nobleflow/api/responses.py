@@ -12,6 +12,8 @@ ERROR_STATUSES: dict[ErrorCode, int] = {
     "content_policy_violation": 400,
     "unauthorized": 401,
     "insufficient_balance": 402,
+    "budget_exceeded": 402,
+    "model_not_allowed": 403,
     "not_found": 404,
     "idempotency_conflict": 409,
     "conflict": 409,
@@ -19,6 +21,7 @@ ERROR_STATUSES: dict[ErrorCode, int] = {
     "too_large": 413,
     "overloaded": 429,
     "concurrency_limit": 429,
+    "rate_limit_exceeded": 429,
     "unavailable": 503,
 }
 

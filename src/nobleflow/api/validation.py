@@ -26,6 +26,7 @@ from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from nobleflow.protocol.ledger import FindIdempotencyKey
 from nobleflow.protocol.sampling import Probability, TopK
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.usage import build_user_label
 from nobleflow.protocol.vocabulary import MAX_TOKEN_BYTES
 
 MAX_MESSAGE_COUNT = 4096
@@ -70,6 +71,9 @@ class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
     repetition_penalty: Annotated[float, Meta(gt=0, le=10)] | None = None
     stop: StopStrings | None = None
     service_tier: str | None = None
+    user: str | None = None
+    safety_identifier: str | None = None
+    """OpenAI's later name for `user`."""
 
 
 def parse_offset(name: str, value: str) -> int:
@@ -151,6 +155,7 @@ class ParsedRequest:
             idempotency_key=idempotency_key,
             request_hash=request_hash,
             attributes=attributes,
+            user=build_user_label(options.user or options.safety_identifier),
             required_capability=GRAMMAR if is_json else "",
         )
         """Until `apply_model`, it can only rejoin a stream."""
@@ -194,7 +199,10 @@ def _pack_prompt_token_ids(prompt_token_ids: JsonTokenIds) -> tuple[Raw, int] | 
 
 
 def _count_prompt_tokens(messages: list[ChatMessage] | None, token_id_count: int | None) -> tuple[int, int]:
-    """Return a lower bound and an estimate. Only workers tokenize, so only the bound may refuse a prompt."""
+    """Return a lower bound and an estimate. Only workers tokenize, so only the bound may refuse a prompt.
+
+    The estimate is billed, so docs/prices.md states its formula.
+    """
     if token_id_count and messages is None:
         return token_id_count, token_id_count
     if not messages or token_id_count is not None:

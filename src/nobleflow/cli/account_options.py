@@ -49,4 +49,7 @@ TransferIdOption = Annotated[
     str,
     typer.Option(callback=_build_validator(TRANSFER_ID_PATTERN), help="Such as a payment's id. A repeat does nothing."),
 ]
+AllowUnknownOption = Annotated[
+    bool, typer.Option("--allow-unknown", help="Revoke it although the ledger does not know it, as after a restore.")
+]
 LimitOption = Annotated[int, typer.Option(min=1, max=MAX_BULK_ITEMS, help="The most rows.")]

@@ -1,5 +1,6 @@
-"""The commands for wallets, API keys and transfers."""
+"""The commands for wallets and transfers."""
 
+from operator import attrgetter
 from typing import Annotated
 
 import typer
@@ -12,22 +13,22 @@ from nobleflow.cli.account_options import (
     TransferIdOption,
     declare_id_option,
 )
-from nobleflow.cli.admin_client import AdminAccess
-from nobleflow.cli.common import CommandError, ForceOption, JsonOption, print_record, print_records
-from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.common import CommandError, JsonOption, print_record, print_records
+from nobleflow.cli.ledger_access import COMMAND_TIMEOUT_SECONDS, LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
-from nobleflow.cli.revocations import confirm_revocation
+from nobleflow.ledger.client import LedgerClient
 from nobleflow.network.errors import ConfigError
-from nobleflow.protocol.credentials import generate_id, sign_api_key
+from nobleflow.protocol.credentials import generate_id
 from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
     MAX_CREDITS,
     MAX_TOKEN_COUNT,
     CreateWallets,
     Deposit,
     GetWallets,
     ListTransfers,
+    ListWallets,
     Refund,
-    RevokeKey,
     SetConcurrencyLimit,
     Transfer,
     TransferKind,
@@ -35,11 +36,9 @@ from nobleflow.protocol.ledger import (
 )
 
 app = typer.Typer()
-wallet_app = typer.Typer(no_args_is_help=True, help="Create, fund, refund, limit and show wallets.")
-key_app = typer.Typer(no_args_is_help=True, help="Create and revoke API keys.")
+wallet_app = typer.Typer(no_args_is_help=True, help="Create, fund, refund, limit, list and show wallets.")
 transfer_app = typer.Typer(no_args_is_help=True, help="List deposits, refunds, payouts and clawbacks.")
 app.add_typer(wallet_app, name="wallet")
-app.add_typer(key_app, name="key")
 app.add_typer(transfer_app, name="transfer")
 
 
@@ -108,32 +107,20 @@ def show_wallet(ledger: LedgerAccess, wallet_id: IdArgument, as_json: JsonOption
     print_record(_get_wallet(ledger, wallet_id), as_json=as_json)
 
 
-@key_app.command("create")
+@wallet_app.command("list")
 @expand_option_groups
-def create_key(ledger: LedgerAccess, wallet_id: IdArgument, as_json: JsonOption = False) -> None:
-    """Create an API key that spends from a wallet. It is not stored: keep its key_id to revoke it."""
-    _get_wallet(ledger, wallet_id)
-    key_id = generate_id("key")
-    api_key = sign_api_key(ledger.read_secrets(), wallet_id, key_id)
-    print_record({"wallet_id": wallet_id, "key_id": key_id, "api_key": api_key}, as_json=as_json)
+def list_wallets(ledger: LedgerAccess, as_json: JsonOption = False) -> None:
+    """List all wallets."""
 
+    async def read_pages(client: LedgerClient) -> list[WalletInfo]:
+        wallets: list[WalletInfo] = []
+        operation = ListWallets(None, MAX_BULK_ITEMS)
+        while page := (await client.execute(operation, COMMAND_TIMEOUT_SECONDS)).wallets:
+            wallets += page
+            operation = ListWallets(page[-1].wallet_id, MAX_BULK_ITEMS)
+        return wallets
 
-@key_app.command("revoke")
-@expand_option_groups
-def revoke_key(
-    ledger: LedgerAccess,
-    admin: AdminAccess,
-    wallet_id: IdArgument,
-    key_id: IdArgument,
-    force: ForceOption = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Revoke an API key permanently, and cancel its open streams. A key reads nfk.WALLET_ID.KEY_ID.SIGNATURE."""
-    if not force:
-        typer.confirm(f"Revoke {key_id=} of {wallet_id=} permanently?", abort=True, err=True)
-    ledger.execute(RevokeKey(wallet_id, key_id))
-    confirm_revocation(admin, ("key", wallet_id, key_id))
-    print_record({"wallet_id": wallet_id, "key_id": key_id, "is_revoked": True}, as_json=as_json)
+    print_records(WalletInfo, sorted(ledger.run_procedure(read_pages), key=attrgetter("wallet_id")), as_json=as_json)
 
 
 @transfer_app.command("list")

@@ -1,6 +1,7 @@
 """How a command reaches the ledger."""
 
 import logging
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from nobleflow.cli.common import (
@@ -42,17 +43,20 @@ class LedgerAccess:
         return self.execute(operation, timeout_seconds)
 
     def execute(self, operation: Operation[ResultT], timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> ResultT:
+        return self.run_procedure(lambda client: client.execute(operation, timeout_seconds))
+
+    def run_procedure(self, procedure: Callable[[LedgerClient], Awaitable[ResultT]]) -> ResultT:
         addresses = resolve_ledger_addresses(self.ledger_addresses, self.data_dir)
         tls_context = create_client_context(self.tls_ca_file) if self.tls_ca_file else None
         options = LinkOptions(LEDGER_SERVICE, self.read_secrets(), tls_context)
 
-        async def execute_operation() -> ResultT:
+        async def run_with_client() -> ResultT:
             async with LedgerClient(addresses, options) as client:
-                return await client.execute(operation, timeout_seconds)
+                return await procedure(client)
 
         logging.disable(logging.WARNING)  # LedgerUnavailableError names the failure of each link.
         try:
-            return run_event_loop(execute_operation())
+            return run_event_loop(run_with_client())
         except LedgerError as error:
             exit_code = ExitCode.INVALID if error.code == "invalid" else ExitCode.FAILURE
             raise CommandError(error.message, exit_code) from error

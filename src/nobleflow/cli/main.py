@@ -19,7 +19,9 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "operations": ("cli", ("status", "drain", "segment", "upgrade")),
     "secrets": ("cli", ("secrets",)),
     "ledger_node": ("router", ("ledger",)),  # Adds its commands to the group of cli/ledger.py.
-    "accounts": ("router", ("wallet", "key", "transfer")),
+    "accounts": ("router", ("wallet", "transfer")),
+    "keys": ("router", ("key",)),
+    "usage": ("router", ("usage",)),
     "volunteers": ("router", ("volunteer",)),
     "receipts": ("router", ("receipt",)),
     "bench": ("bench", ("bench", "bench-host", "bench-describe", "bench-pool")),

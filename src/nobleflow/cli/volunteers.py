@@ -2,6 +2,7 @@
 
 from typing import Annotated
 
+import msgspec
 import typer
 
 from nobleflow.api.operations import WorkerPage, WorkerStatus
@@ -17,6 +18,7 @@ from nobleflow.cli.account_options import (
 from nobleflow.cli.admin_client import AdminAccess, AdminClient
 from nobleflow.cli.common import (
     DEFAULT_DATA_DIR,
+    CommandError,
     DataDirOption,
     ForceOption,
     JsonOption,
@@ -27,13 +29,19 @@ from nobleflow.cli.common import (
     print_table,
     resolve_secrets,
 )
-from nobleflow.cli.ledger_access import LedgerAccess
+from nobleflow.cli.ledger_access import COMMAND_TIMEOUT_SECONDS, LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.cli.revocations import confirm_revocation
+from nobleflow.ledger import administration
+from nobleflow.ledger.administration import Payout, PayoutResult
+from nobleflow.ledger.client import BULK_TIMEOUT_SECONDS, LedgerClient
+from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, HIGHEST_MAX_SLOTS, generate_id, sign_worker_credential
 from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
     GetWorkerAccounts,
     ListSelfDealing,
+    ListWorkerAccounts,
     ReissueCredential,
     RevokeWorker,
     SelfDealingPair,
@@ -151,6 +159,48 @@ def pay_out_earnings(
 ) -> None:
     """Take earnings out of the ledger, once for each payout id. Run it before you send the money."""
     _print_account(ledger.execute(WithdrawEarnings("payout", worker_id, payout_id, amount)), as_json=as_json)
+
+
+@volunteer_app.command("balances")
+@expand_option_groups
+def list_balances(
+    ledger: LedgerAccess,
+    min_amount: Annotated[int, typer.Option(min=1, help="Omit a worker that is owed less.")] = 1,
+    as_json: JsonOption = False,
+) -> None:
+    """List what each worker is owed. With --json, that is the file for `payouts`."""
+
+    async def read_pages(client: LedgerClient) -> list[Payout]:
+        payouts: list[Payout] = []
+        operation = ListWorkerAccounts(None, MAX_BULK_ITEMS)
+        while page := (await client.execute(operation, COMMAND_TIMEOUT_SECONDS)).accounts:
+            payouts += (Payout(account.worker_id, account.balance) for account in page if account.balance >= min_amount)
+            operation = ListWorkerAccounts(page[-1].worker_id, MAX_BULK_ITEMS)
+        return payouts
+
+    print_records(Payout, ledger.run_procedure(read_pages), as_json=as_json)
+
+
+@volunteer_app.command("payouts")
+@expand_option_groups
+def pay_out_in_bulk(
+    ledger: LedgerAccess,
+    payouts_file: Annotated[typer.FileBinaryRead, typer.Argument(help="As `balances --json` prints it.")],
+    payout_id: TransferIdOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Run `payout` for each worker of a file. It exits with 1 if any is refused, and the others still apply."""
+    try:
+        payouts = msgspec.json.decode(payouts_file.read(), type=list[Payout])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConfigError(f"invalid payouts_file: {error}") from None
+    ledger.execute(GetWorkerAccounts([]))  # An unreachable ledger fails here, after the short timeout.
+    results = ledger.run_procedure(
+        lambda client: administration.pay_out_earnings(client, payout_id, payouts, BULK_TIMEOUT_SECONDS)
+    )
+    print_records(PayoutResult, results, as_json=as_json)
+    if refused_count := sum(result.status != "paid" for result in results):
+        raise CommandError(f"{refused_count} of {len(results)} payouts were refused")
 
 
 @volunteer_app.command("clawback")

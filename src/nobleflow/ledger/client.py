@@ -19,6 +19,7 @@ from nobleflow.protocol.ledger import (
     CreateWallets,
     DeletedReceipts,
     DeletionList,
+    ExtendReservation,
     FindDeletions,
     FindFinishedReceipts,
     FinishedReceipts,
@@ -107,6 +108,7 @@ class LedgerClient:
         confirm_revocations: Callable[[float], None] = lambda _: None,
     ) -> None:
         self._endpoints = [_Endpoint(self, address, link_options) for address in addresses]
+        self._link_options = link_options
         self._on_revocations = on_revocations
         self._confirm_revocations = confirm_revocations
         self._revocation_target: tuple[int, float] | None = None
@@ -139,7 +141,7 @@ class LedgerClient:
             endpoint.close()
 
     def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None:
-        if type(operation) is WithdrawReservation:
+        if type(operation) in (WithdrawReservation, ExtendReservation):
             self._submit_settlement(operation, _replace_error(callback, ReserveResult("invalid")))
         else:
             self._submit(self._queue.admissions, operation, _replace_error(callback, ReserveResult("invalid")))
@@ -203,6 +205,8 @@ class LedgerClient:
 
     async def execute(self, operation: Operation[ResultT], timeout_seconds: float | None = 5.0) -> ResultT:
         """Return the result, or raise LedgerError or LedgerUnavailableError. Cancelling stops the retries."""
+        if not await self.supports_operation(type(operation), timeout_seconds):
+            raise LedgerError(OperationError("invalid", "this needs `nobleflow upgrade finalize` first"))
         try:
             async with asyncio.timeout(timeout_seconds):
                 result = await self._execute_attempt(operation)
@@ -216,6 +220,12 @@ class LedgerClient:
         if isinstance(result, OperationError):
             raise LedgerError(result)
         return result
+
+    async def supports_operation(self, operation_type: type, timeout_seconds: float | None) -> bool:
+        version = self._link_options.cluster_version
+        if not version.allows_type(operation_type):
+            await self.execute(GetWallets([]), timeout_seconds)  # The link tells the ledger's version.
+        return version.allows_type(operation_type)
 
     async def create_wallets(self, wallet_ids: Sequence[str], initial_balance: int) -> None:
         for chunk in _split_items(wallet_ids):

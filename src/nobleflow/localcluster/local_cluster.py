@@ -12,7 +12,7 @@ from typing import NamedTuple, Self
 import aiohttp
 import msgspec
 
-from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient, LedgerUnavailableError
+from nobleflow.ledger.client import BULK_TIMEOUT_SECONDS, LEDGER_SERVICE, LedgerClient, LedgerUnavailableError
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.localcluster.config import ClusterConfig, Options
@@ -28,7 +28,7 @@ from nobleflow.network.secrets_file import read_ledger_secrets
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.ledger import GetWallets
+from nobleflow.protocol.ledger import CreateKey, GetWallets
 
 DEFAULT_WALLET_ID = "dev"
 DEFAULT_WALLET_BALANCE = 10**12
@@ -163,6 +163,8 @@ class LocalCluster:
         """An existing wallet keeps its balance."""
         wallet_id = wallet_id or f"wallet-{uuid.uuid4().hex[:12]}"
         await self.ledger_client.create_wallets([wallet_id], balance)
+        if await self.ledger_client.supports_operation(CreateKey, BULK_TIMEOUT_SECONDS):
+            await self.ledger_client.execute(CreateKey(wallet_id, "default"), BULK_TIMEOUT_SECONDS)
         return Wallet(wallet_id, sign_api_key(self.secrets, wallet_id, "default"))
 
     async def add_worker(

@@ -2,7 +2,7 @@
 
 from typing import Literal, Required, TypedDict
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 
 class Message(TypedDict):
@@ -27,6 +27,7 @@ class StreamRequest(TypedDict, total=False):
     frequency_penalty: float
     presence_penalty: float
     service_tier: str
+    user: str
 
 
 class Accepted(Struct):
@@ -78,6 +79,10 @@ class Receipt(Struct):
     refunded: int
     paid_worker_id: str | None
     paid_amount: int
+    prompt_token_count: int = 0
+    prompt_credits: int = 0
+    output_credits_per_token: int = 1
+    worker_share_percent: int = 100
 
 
 class Wallet(Struct):
@@ -123,10 +128,18 @@ class ServiceStatus(Struct):
     """The models that have a worker."""
 
 
+class Price(Struct):
+    output_credits_per_token: int = 1
+    worker_share_percent: int = 100
+    prompt_credits_per_thousand_tokens: int = 0
+    priority_output_credits_per_token: int | None = None
+
+
 class Model(Struct):
     id: str
     context_tokens: int
     default_max_tokens: int
+    price: Price = field(default_factory=Price)
 
 
 class ModelList(Struct):

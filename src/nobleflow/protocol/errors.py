@@ -16,6 +16,9 @@ ErrorCode = Literal[
     "concurrency_limit",
     "unavailable",
     "content_policy_violation",
+    "budget_exceeded",
+    "model_not_allowed",
+    "rate_limit_exceeded",
 ]
 
 LEDGER_OVERLOAD_MESSAGE = "the ledger is overloaded"

@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct, structs
 
+from nobleflow.protocol.prices import ModelPrice
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.sampling import REQUEST_SAMPLING_FIELDS, SamplerOptions, SamplingDefaults
 from nobleflow.protocol.tools import ToolCall, ToolFormat
@@ -114,6 +115,7 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """The reference server's defaults. Without them, workers use those of the model's file."""
     tool_format: ToolFormat | None = None
     """How the model writes tool calls. Without it, requests with tools are refused."""
+    price: ModelPrice = ModelPrice()
 
     def compute_fingerprint_digest(self) -> bytes:
         return compute_fingerprint_digest(self.fingerprint)

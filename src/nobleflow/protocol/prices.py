@@ -8,6 +8,8 @@ PRICES_CLUSTER_VERSION = 2
 """An earlier ledger service would charge one credit for each token, and an earlier leader would report that pay."""
 MAX_UNIT_CREDITS = 10**6
 """So the credits of one stream are exact in a JavaScript number."""
+_RELEASE_TOKENS = 256
+"""More than a typical worker writes during MAX_RELEASE_WAIT_SECONDS."""
 
 UnitCredits = Annotated[int, Meta(ge=0, le=MAX_UNIT_CREDITS)]
 Percent = Annotated[int, Meta(ge=0, le=100)]
@@ -33,6 +35,10 @@ class StreamPrice(Struct, array_like=True, frozen=True, gc=False):
         if credit_count >= self.compute_charge(max_tokens):
             return max_tokens
         return max(credit_count - self.prompt_credits, 0) // (self.output_credits_per_token or 1)
+
+    def is_balance_blocked(self, balance: int, available: int) -> bool:
+        """Return whether other reservations leave so little that an answer could be cut before one is released."""
+        return 2 * available < balance and available < self.compute_charge(_RELEASE_TOKENS)
 
 
 DEFAULT_PRICE = StreamPrice()

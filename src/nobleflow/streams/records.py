@@ -29,9 +29,11 @@ class Open(StreamRecord, tag=1):
 
 class Accept(StreamRecord, tag=2):
     max_tokens: int
-    """The amount that the ledger reserved."""
+    """The most tokens that the ledger reserves."""
     accepted_at: float = 0.0
     phases_ms: AdmissionPhases = (0, 0, 0, 0)
+    reserved_token_count: int = 0
+    """If not 0, it has reserved only this many so far. Since cluster version 2."""
 
 
 class Reject(StreamRecord, tag=3):

@@ -124,6 +124,11 @@ class StreamState:
         return self.token_log.row.token_count
 
     @property
+    def reserved_token_count(self) -> int:
+        """As in ACCEPT."""
+        return next(record.reserved_token_count for _, record in self.history if type(record) is Accept)
+
+    @property
     def has_lent_slot(self) -> bool:
         return self._unread_at == (self.epoch, self.token_count)
 
@@ -174,6 +179,7 @@ class StreamState:
                 request.stop,
                 request.attributes,
                 request.service_tier,
+                request.price,
             )
         elif type(record) is Assign:
             assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"

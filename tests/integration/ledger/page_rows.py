@@ -3,14 +3,15 @@
 import sqlite3
 from contextlib import closing
 
+from msgspec import convert
 from msgspec.structs import astuple
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.storage import LogStorage
-from nobleflow.ledger.state import ReceiptRecord
+from nobleflow.ledger.state import ReceiptRecord, Wallet
 
 TABLES = {
-    "wallets": (layout.WALLET_PREFIX, layout.decode_wallet, layout.StoredWallet),
+    "wallets": (layout.WALLET_PREFIX, layout.decode_wallet, Wallet),
     "receipts": (layout.RECEIPT_PREFIX, layout.decode_record, ReceiptRecord),
     "earnings": (layout.EARNINGS_PREFIX, layout.decode_earnings, layout.Earnings),
 }
@@ -28,8 +29,9 @@ async def change_page_rows(log: LogStorage, sql: str) -> None:
                 values = [(name, key, *astuple(decode(value))) for key, value in rows.items()]
                 connection.executemany(f"INSERT INTO {table} VALUES ({', '.join('?' * len(columns))})", values)
         assert connection.execute(sql).rowcount, f"{sql=} changed no row"
-        for table in TABLES:
-            puts += [(*row[:2], layout.encode_row(row[2:])) for row in connection.execute(f"SELECT * FROM {table}")]
+        for table, (_, _, row_type) in TABLES.items():
+            for row in connection.execute(f"SELECT * FROM {table}"):  # SQLite has stored each bool as an integer.
+                puts.append((*row[:2], layout.encode_row(convert(row[2:], row_type, strict=False))))
 
     def store_rows(transaction):
         yield from transaction.read_values([put[:2] for put in puts])

@@ -277,13 +277,13 @@ def test_request_that_got_503_in_a_ledger_outage_leaves_nothing_behind(is_backgr
 def test_closing_a_keyless_openai_stream_cancels_it(api, is_sdk, delay_seconds):
     cluster = create_cluster()
     cluster.ledger.create_wallet("small", 1500)
-    fields = {"wallet_id": "small", "api": api, "is_sdk": is_sdk, "max_tokens": None}
-    stopped = cluster.open_stream(answer_length=1000, **fields)
+    fields = {"wallet_id": "small", "api": api, "is_sdk": is_sdk}
+    stopped = cluster.open_stream(answer_length=1000, max_tokens=1500, **fields)
     cluster.run_until(lambda: stopped.token_times)
 
     stopped.disconnect()
     cluster.advance_time(delay_seconds)
-    following = cluster.open_stream(answer_length=5, **fields)
+    following = cluster.open_stream(answer_length=5, max_tokens=None, **fields)
     cluster.run_until(lambda: following.is_finished)
 
     assert (cluster.query_stream(stopped.receipt).end.reason, following.end) == ("cancelled", ("stop", 5))
@@ -293,7 +293,7 @@ def test_closing_a_keyless_openai_stream_cancels_it(api, is_sdk, delay_seconds):
 def test_openai_request_waits_for_reserved_credits_only_if_they_would_suffice(max_tokens, expected_seconds):
     cluster = create_cluster()
     cluster.ledger.create_wallet("small", 1500)
-    running = cluster.open_stream(wallet_id="small", api="chat", max_tokens=None, answer_length=1000)
+    running = cluster.open_stream(wallet_id="small", api="chat", max_tokens=1500, answer_length=1000)
     cluster.run_until(lambda: running.token_times)
 
     sent_at = cluster.events.now

@@ -6,6 +6,7 @@ from functools import partial
 from math import inf
 from random import Random
 
+from nobleflow.protocol.prices import ModelPrice
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.attrition import run_attrition
 from tests.simulation.cluster.behaviors import draw_behavior
@@ -41,9 +42,20 @@ def run_scenario(kind, seed):
         return _finish_run(SCENARIOS[kind](random))
 
 
-def run_faults(random):
+def run_prices(random):
+    """As `run_faults`, at random prices, and with many requests without max_tokens from a wallet that runs empty."""
+    price = ModelPrice(random.choice([0, 1, 3, 7]), random.choice([0, 33, 100]), random.choice([0, 40, 1001]))
+    cluster = build_cluster(random, price=price)
+    cluster.ledger.create_wallet(wallet_id := "small", random.randint(1, 250) * (price.output_credits_per_token + 1))
+    for _ in range(random.randint(3, 8)):
+        start_client = partial(start_random_client, cluster, [wallet_id], max_tokens=None, stop=())
+        cluster.events.schedule(random.uniform(2, 6), start_client)
+    return run_faults(random, cluster)
+
+
+def run_faults(random, cluster=None):
     """A few streams under many overlapping faults."""
-    cluster = build_cluster(random)
+    cluster = cluster or build_cluster(random)
     for _ in range(random.randint(2, 6)):
         add_small_worker(cluster)
     cluster.advance_time(1)
@@ -140,6 +152,7 @@ def run_overload(random):
 
 SCENARIOS = {
     "faults": run_faults,
+    "prices": run_prices,
     "busy": run_busy,
     "workers": run_workers,
     "clients": run_client_actions,

@@ -1,5 +1,8 @@
 """Random clusters and clients."""
 
+from msgspec.structs import replace
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.identifiers import build_receipt, parse_receipt
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import WALLET_BALANCE, WALLET_ID, SimulatedCluster
@@ -10,7 +13,7 @@ POOR_WALLET_ID = "nearly-empty"
 CPU_UTILIZATIONS = (0.5, 0.92, 0.92, 0.7)
 
 
-def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None, zone_count=1):
+def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None, zone_count=1, price=None):
     """Return a running cluster without workers. A shape is a number of routers and of processes in each."""
     config = config or CoreConfig(
         resume_window_seconds=random.choice([2, 5]),
@@ -27,6 +30,8 @@ def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)
         warm_standby_seconds=0.003,
         **random.choice([{}, {}, {"max_token_hold_seconds": 0}, {"max_flush_interval_seconds": 0.02}]),
     )
+    if price:
+        config = replace(config, models=(replace(SIMULATED_MODEL, price=price),))
     router_count, process_count = random.choice(shapes)
     cluster = SimulatedCluster(
         seed=random.getrandbits(64),

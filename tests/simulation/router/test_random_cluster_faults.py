@@ -14,6 +14,7 @@ from tests.simulation.cluster.scenario import run_scenario
 
 SEED_COUNTS = {
     "faults": (16, 25),
+    "prices": (2, 15),
     "busy": (1, 1),
     "workers": (2, 12),
     "clients": (2, 20),
@@ -65,7 +66,7 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
     ("target", "name", "defect"),
     [
         (Leadership, "advance_commit", commit_without_followers),
-        (StreamSummary, "get_payment", pay_last_worker_for_all_tokens),
+        (StreamSummary, "get_paid_tokens", pay_last_worker_for_all_tokens),
         (job_proxy, "PrepareJob", reverse_prefix),
         (leader.StreamLeader, "_settle_credits", lambda self, now: None),
         (ReaderTable, "send_keepalives", lambda self, is_late: None),

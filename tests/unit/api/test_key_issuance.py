@@ -11,6 +11,7 @@ from nobleflow.protocol.ledger import CreateWallets
 
 
 async def test_revoked_key_is_not_issued_before_the_router_receives_the_revocation(api):
+    api.context.ledger.supports_operation = AsyncMock(return_value=False)
     await api.context.ledger.execute(CreateWallets(["alice"]))
     await create_key(api.context, "alice", KeyBody(key_id="leaked"))
     api.context.find_unconfirmed_routers = AsyncMock(return_value=["router-0"])

@@ -293,6 +293,10 @@ async def test_wallet_and_receipt_come_from_the_ledger(api: Api) -> None:
         "refunded": 0,
         "paid_worker_id": "worker-1",
         "paid_amount": 20,
+        "prompt_token_count": 0,
+        "prompt_credits": 0,
+        "output_credits_per_token": 1,
+        "worker_share_percent": 100,
     }
     ledger.is_available = False
     assert await read_error(api, "GET", "/v1/wallet") == (503, "unavailable")

@@ -4,19 +4,23 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from nobleflow.ledger.administration import Payout, PayoutResult
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, MaxSlots
 from nobleflow.protocol.diagnosis import Diagnosis
+from nobleflow.protocol.keys import NO_LIMITS, KeyLimits
 from nobleflow.protocol.ledger import (
     MAX_CREDITS,
     Amount,
     ConcurrencyLimit,
     Identifier,
+    KeyInfo,
     ReceiptInfo,
     Transfer,
     TransferId,
     WalletInfo,
     WorkerAccount,
 )
+from nobleflow.protocol.usage import UsageRow
 
 MAX_ITEMS = 1000
 """Of a page or an enrolment. Encoding or signing them delays the process's streams by a few milliseconds."""
@@ -49,6 +53,7 @@ class RefundBody(RequestBody):
 
 class KeyBody(RequestBody):
     key_id: Identifier | None = None
+    limits: KeyLimits = NO_LIMITS
 
 
 class EnrollmentBody(RequestBody):
@@ -64,6 +69,11 @@ class CredentialBody(RequestBody):
 class PayoutBody(RequestBody):
     payout_id: TransferId
     amount: Amount
+
+
+class BulkPayoutBody(RequestBody):
+    payout_id: TransferId
+    payouts: Annotated[list[Payout], Meta(min_length=1, max_length=MAX_ITEMS)]
 
 
 class ClawbackBody(RequestBody):
@@ -92,6 +102,27 @@ class IssuedCredential(Struct):
 
 class Revoked(Struct):
     is_revoked: bool
+
+
+class ManagedWalletList(Struct):
+    wallets: list[ManagedWallet]
+
+
+class KeyList(Struct):
+    keys: list[KeyInfo]
+
+
+class PayoutResultList(Struct):
+    payouts: list[PayoutResult]
+
+
+class UsagePage(Struct):
+    since: int
+    """Later than the request's, if earlier receipts have expired."""
+    rows: list[UsageRow]
+    total: UsageRow
+    """Of all pages."""
+    next: str | None
 
 
 class CredentialList(Struct):

@@ -1,24 +1,30 @@
 """The operations of the management API. Each is safe to repeat, on any router, with the same ids."""
 
 from collections.abc import Callable
+from typing import cast
 
+import msgspec
 from msgspec.structs import astuple
 
 from nobleflow.api.authentication import build_not_found_error
 from nobleflow.api.context import ApiContext
-from nobleflow.api.ledger_calls import LEDGER_TIMEOUT_SECONDS, call_ledger
+from nobleflow.api.ledger_calls import LEDGER_TIMEOUT_SECONDS, call_ledger, wait_for_ledger
 from nobleflow.api.management import documents
 from nobleflow.api.management.documents import ItemCount, ManagedReceipt, ManagedWallet
 from nobleflow.api.management.endpoint import Endpoint, Handler
 from nobleflow.api.routing import Route
+from nobleflow.ledger import administration
 from nobleflow.protocol import ledger
 from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_worker_credential
 from nobleflow.protocol.diagnosis import describe_receipt
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.keys import KeyLimits
 from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKind, UnixSeconds, WorkerAccount
 from nobleflow.protocol.revocations import RevocationEntry, describe_unconfirmed_revocation
+from nobleflow.protocol.usage import USAGE_DIMENSIONS, UsageGroup, build_user_label, parse_dimensions
 
 _SEARCH_TIMEOUT_SECONDS = 20.0
+_DEFAULT_USAGE_SECONDS = 86400
 
 ENDPOINTS: list[Endpoint] = []
 routes: list[Route] = []
@@ -41,6 +47,15 @@ async def create_wallet(context: ApiContext, body: documents.WalletBody) -> Mana
     """Create a wallet. An existing one is returned unchanged."""
     await call_ledger(context, ledger.CreateWallets([body.wallet_id], body.balance))
     return await _load_wallet(context, body.wallet_id)
+
+
+@_add_endpoint("get", "/wallets")
+async def list_wallets(
+    context: ApiContext, after: Identifier | None = None, limit: ItemCount = 100
+) -> documents.ManagedWalletList:
+    """List the wallets in a fixed order. `after` is the last id of the previous page."""
+    page = await call_ledger(context, ledger.ListWallets(after, limit))
+    return documents.ManagedWalletList([ManagedWallet(*astuple(wallet)) for wallet in page.wallets])
 
 
 @_add_endpoint("get", "/wallets/{wallet_id}")
@@ -72,16 +87,48 @@ async def refund_credits(context: ApiContext, wallet_id: Identifier, body: docum
 @_add_endpoint("post", "/wallets/{wallet_id}/keys")
 async def create_key(context: ApiContext, wallet_id: Identifier, body: documents.KeyBody) -> documents.IssuedKey:
     """Create an API key. The same key_id gives the same key; the default is a random one."""
-    await _load_wallet(context, wallet_id)
     key_id = body.key_id or generate_id("key")
-    if (await call_ledger(context, ledger.GetRevocations([(wallet_id, key_id)], []))).keys:
-        raise RequestError("conflict", f"{key_id=} is revoked permanently")
+    await wait_for_ledger(
+        administration.register_key(context.ledger, wallet_id, key_id, body.limits, LEDGER_TIMEOUT_SECONDS)
+    )
     return documents.IssuedKey(wallet_id, key_id, sign_api_key(context.secrets, wallet_id, key_id))
 
 
+@_add_endpoint("get", "/wallets/{wallet_id}/keys")
+async def list_keys(
+    context: ApiContext, wallet_id: Identifier, after: Identifier | None = None, limit: ItemCount = 100
+) -> documents.KeyList:
+    """List a wallet's keys in a fixed order. `after` is the last key_id of the previous page."""
+    await _load_wallet(context, wallet_id)
+    page = await call_ledger(context, ledger.ListKeys(wallet_id, (wallet_id, after) if after else None, limit))
+    return documents.KeyList(page.keys)
+
+
+@_add_endpoint("get", "/wallets/{wallet_id}/keys/{key_id}")
+async def get_key(context: ApiContext, wallet_id: Identifier, key_id: Identifier) -> ledger.KeyInfo:
+    """Get a key's limits, and what it has spent of its budget."""
+    if key := await _find_key(context, wallet_id, key_id):
+        return key
+    raise RequestError("invalid", f"the limits of a key {ledger.NEEDS_LOG_MESSAGE}")
+
+
+@_add_endpoint("put", "/wallets/{wallet_id}/keys/{key_id}/limits")
+async def set_key_limits(
+    context: ApiContext, wallet_id: Identifier, key_id: Identifier, body: KeyLimits
+) -> ledger.KeyInfo:
+    """Replace all limits of a key. One that is omitted is removed."""
+    await _find_key(context, wallet_id, key_id)
+    await call_ledger(context, ledger.SetKeyLimits(wallet_id, key_id, body))
+    return cast("ledger.KeyInfo", await _find_key(context, wallet_id, key_id))
+
+
 @_add_endpoint("delete", "/wallets/{wallet_id}/keys/{key_id}")
-async def revoke_key(context: ApiContext, wallet_id: Identifier, key_id: Identifier) -> documents.Revoked:
-    """Revoke an API key permanently, and cancel its open streams."""
+async def revoke_key(
+    context: ApiContext, wallet_id: Identifier, key_id: Identifier, allow_unknown: bool = False
+) -> documents.Revoked:
+    """Revoke an API key permanently, and cancel its open streams. An unknown one gets 404 without allow_unknown."""
+    if not allow_unknown:
+        await _find_key(context, wallet_id, key_id)
     await call_ledger(context, ledger.RevokeKey(wallet_id, key_id))
     await _confirm_revocation(context, ("key", wallet_id, key_id))
     return documents.Revoked(is_revoked=True)
@@ -147,6 +194,13 @@ async def pay_out_earnings(context: ApiContext, worker_id: Identifier, body: doc
     return (await call_ledger(context, operation)).accounts[0]
 
 
+@_add_endpoint("post", "/payouts")
+async def pay_out_in_bulk(context: ApiContext, body: documents.BulkPayoutBody) -> documents.PayoutResultList:
+    """Pay out to many workers, each once for the payout_id. A refused payout does not affect the others."""
+    call = administration.pay_out_earnings(context.ledger, body.payout_id, body.payouts, LEDGER_TIMEOUT_SECONDS)
+    return documents.PayoutResultList(await wait_for_ledger(call))
+
+
 @_add_endpoint("post", "/volunteers/{worker_id}/clawbacks")
 async def claw_back_earnings(context: ApiContext, worker_id: Identifier, body: documents.ClawbackBody) -> WorkerAccount:
     """Move unpaid earnings to the operator's revenue, once for each clawback_id."""
@@ -154,7 +208,35 @@ async def claw_back_earnings(context: ApiContext, worker_id: Identifier, body: d
     return (await call_ledger(context, operation)).accounts[0]
 
 
-# Receipts and transfers.
+# Usage, receipts and transfers.
+
+
+@_add_endpoint("get", "/usage")
+async def get_usage(
+    context: ApiContext,
+    wallet_id: Identifier | None = None,
+    key_id: Identifier | None = None,
+    user: str | None = None,
+    model: ledger.Label | None = None,
+    since: UnixSeconds | None = None,
+    until: UnixSeconds = ledger.MAX_UNIX_SECONDS,
+    group_by: str = ",".join(USAGE_DIMENSIONS),
+    after: str | None = None,
+    limit: ItemCount = 100,
+) -> documents.UsagePage:
+    """Add up the settled streams, by default of the last 24 hours. `after` is the `next` of the previous page."""
+    try:
+        dimensions = parse_dimensions(group_by)
+        group = msgspec.msgpack.decode(bytes.fromhex(after), type=UsageGroup) if after else None
+    except (ValueError, msgspec.DecodeError) as error:
+        raise RequestError("invalid", f"invalid group_by or after: {error}") from None
+    if since is None:
+        since = max(int(context.ledger.get_receipt_time()) - _DEFAULT_USAGE_SECONDS, 0)
+    filters = wallet_id, key_id, build_user_label(user), model
+    operation = ledger.GetUsage(since, until, *filters, dimensions, group, limit, _SEARCH_TIMEOUT_SECONDS)
+    report = await call_ledger(context, operation, _SEARCH_TIMEOUT_SECONDS + LEDGER_TIMEOUT_SECONDS)
+    cursor = msgspec.msgpack.encode(report.next_group).hex() if report.next_group else None
+    return documents.UsagePage(report.since, report.rows, report.total, cursor)
 
 
 @_add_endpoint("get", "/receipts")
@@ -202,6 +284,10 @@ async def list_transfers(
 async def _confirm_revocation(context: ApiContext, entry: RevocationEntry) -> None:
     if router_ids := await context.find_unconfirmed_routers(entry):
         raise RequestError("unavailable", describe_unconfirmed_revocation(router_ids))
+
+
+async def _find_key(context: ApiContext, wallet_id: str, key_id: str) -> ledger.KeyInfo | None:
+    return await wait_for_ledger(administration.find_key(context.ledger, wallet_id, key_id, LEDGER_TIMEOUT_SECONDS))
 
 
 async def _load_wallet(context: ApiContext, wallet_id: str) -> ManagedWallet:

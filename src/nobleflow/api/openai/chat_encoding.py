@@ -11,6 +11,7 @@ from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.prices import DEFAULT_PRICE
 from nobleflow.protocol.reasoning import Phase
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
@@ -47,7 +48,9 @@ class ChatEncoder:
             return events + _encode_error(end.reason, describe_early_end(self._info, end))
         events += self._encode_chunk(end.token_count + 2, _format_choices(b"{}", encode_json(end.reason)))
         if self._includes_usage:
-            usage = _build_usage(self._splitter.build_answer(self._output.read_text(), end.token_count), end)
+            usage = _build_usage(
+                self._info, self._splitter.build_answer(self._output.read_text(), end.token_count), end
+            )
             events += self._encode_chunk(end.token_count + 3, b'"choices":[],"usage":' + encode_json(usage))
         return events + b"data: [DONE]\n\n"
 
@@ -99,7 +102,7 @@ def build_completion(info: StreamInfo, answer: Answer, end: StreamEnd) -> dict[s
     return {
         **_build_envelope(info, "chat.completion"),
         "choices": [{"index": 0, "message": message, "finish_reason": end.reason, "logprobs": None}],
-        "usage": _build_usage(answer, end),
+        "usage": _build_usage(info, answer, end),
     }
 
 
@@ -108,11 +111,12 @@ def _build_envelope(info: StreamInfo, object_type: str) -> dict[str, object]:
     return {**envelope, **describe_service_tier(info)}
 
 
-def _build_usage(answer: Answer, end: StreamEnd) -> dict[str, object]:
+def _build_usage(info: StreamInfo, answer: Answer, end: StreamEnd) -> dict[str, object]:
     usage: dict[str, object] = {
         "prompt_tokens": end.prompt_token_count,
         "completion_tokens": end.token_count,
         "total_tokens": end.prompt_token_count + end.token_count,
+        "charged_credits": (info.price or DEFAULT_PRICE).compute_charge(end.token_count),
     }
     if answer.reasoning_token_count:
         usage["completion_tokens_details"] = {"reasoning_tokens": answer.reasoning_token_count}

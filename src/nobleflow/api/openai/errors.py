@@ -9,7 +9,12 @@ from nobleflow.protocol.errors import RequestError
 
 OPENAI_PATH_PREFIXES = ("/v1/chat/", "/v1/responses", "/v1/models")
 
-_ERROR_TYPES = {401: "authentication_error", 402: "insufficient_quota", 429: "rate_limit_error"}
+_ERROR_TYPES = {
+    401: "authentication_error",
+    402: "insufficient_quota",
+    403: "permission_error",
+    429: "rate_limit_error",
+}
 
 
 class OpenAiError(Exception):

@@ -108,8 +108,6 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     prompt_cache_key: str | None = None
     prompt_cache_options: Any = None
     prompt_cache_retention: str | None = None
-    safety_identifier: str | None = None
-    user: str | None = None
 
     def validate_features(self) -> None:
         _refuse_if(self.tool_choice not in (None, "none", "auto"), "tool_choice", _NOT_CONTINUABLE)

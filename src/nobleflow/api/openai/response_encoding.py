@@ -13,6 +13,7 @@ from nobleflow.api.sinks import EventWriter
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.prices import DEFAULT_PRICE
 from nobleflow.protocol.reasoning import Phase
 from nobleflow.protocol.streams import StreamEnd, StreamInfo
 
@@ -181,6 +182,7 @@ def build_ended_response(info: StreamInfo, answer: Answer, end: StreamEnd) -> di
         "output_tokens": end.token_count,
         "output_tokens_details": {"reasoning_tokens": answer.reasoning_token_count},
         "total_tokens": end.prompt_token_count + end.token_count,
+        "charged_credits": (info.price or DEFAULT_PRICE).compute_charge(end.token_count),
     }
     if end.is_failed:
         code = "server_error" if end.is_interrupted else "invalid_prompt"

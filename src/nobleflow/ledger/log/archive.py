@@ -1,4 +1,4 @@
-"""Replaces the pages of an exported partition by their sums in the wallets and the earnings."""
+"""Replaces the pages of an exported partition by their sums in the wallets, the keys and the earnings."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -8,7 +8,7 @@ from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.reports import list_receipt_pages, scan_records
 from nobleflow.ledger.log.storage import LogStorage
 from nobleflow.ledger.log.transaction import LogTransaction
-from nobleflow.ledger.state import Steps
+from nobleflow.ledger.state import KeyName, Steps
 from nobleflow.ledger.storage.interface import list_hourly_page_ranges
 
 ARCHIVE_PAGE_COUNT = 8
@@ -38,9 +38,16 @@ async def clear_partition(log: LogStorage, partition_time: int) -> None:
 def _clear_pages(names: Sequence[bytes], transaction: LogTransaction) -> Steps[None]:
     charges: Counter[str] = Counter()
     payments: Counter[str] = Counter()
+    key_charges: Counter[KeyName] = Counter()
     for record in (yield from transaction.read_records([name for name in names if name[:1] == layout.RECEIPT_PREFIX])):
         charges[record.wallet_id] += record.charged
         payments[record.worker_id or ""] += record.paid
+        if record.is_key_limited:
+            key_charges[record.wallet_id, record.key_id or ""] += record.charged
+    yield from transaction.load_api_keys(+key_charges)
+    for name, key in transaction.state.keys.items():
+        key.archived_charge += key_charges[name]
+    transaction.store_api_keys(transaction.state.keys.values())
     values = yield from transaction.read_values(list(map(layout.locate_wallet, +charges)))
     wallets = [layout.decode_wallet(value or b"") for value in values]
     for wallet in wallets:

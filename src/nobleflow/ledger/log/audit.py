@@ -22,10 +22,12 @@ from nobleflow.ledger.wallets.audit import (
     build_report,
     list_excess_refunds,
 )
+from nobleflow.protocol.identifiers import encode_receipt
 from nobleflow.protocol.ledger import AuditReport
+from nobleflow.protocol.prices import DEFAULT_PRICE
 
 _BUCKET_COUNT = 1 << 16
-_PREFIXES = layout.WALLET_PREFIX, layout.EARNINGS_PREFIX, layout.RECEIPT_PREFIX
+_PREFIXES = layout.WALLET_PREFIX, layout.API_KEY_PREFIX, layout.EARNINGS_PREFIX, layout.RECEIPT_PREFIX
 _SELECT_TOTALS = """SELECT sum(deposits), sum(operator_revenue), (SELECT coalesce(max(sequence), 0) FROM transfers)
                     FROM totals"""
 _COUNT_TABLE_RECEIPTS = "SELECT count(*), count(*) FILTER (WHERE state = 'reserved') FROM all_receipts"
@@ -33,7 +35,10 @@ _COUNT_TABLE_RECEIPTS = "SELECT count(*), count(*) FILTER (WHERE state = 'reserv
 _BALANCE_SIGNS = {"deposit": 1, "receipt_refund": 1, "refund": -1}
 
 _Entry = tuple[str, int, int, int, int]
-"""A wallet id, and what to add to the differences of its deposits, balance, reserved credits and open receipts."""
+"""A wallet id, and what to add to the differences of its deposits, balance, reserved credits and open receipts.
+
+A limited key is an account too. Its id is WALLET.KEY, its balance is minus its charges, and it counts held tokens.
+"""
 
 
 class _Pass:
@@ -45,6 +50,7 @@ class _Pass:
         self.earned: Counter[str] = Counter()
         self.paid: Counter[str] = Counter()
         self.withdrawn: Counter[str] = Counter()
+        self.price_violations: list[str] = []
 
     async def scan_entries(self) -> AsyncIterator[list[_Entry]]:
         log, sums = self._log, self.sums
@@ -56,6 +62,11 @@ class _Pass:
             yield [
                 (row.wallet_id, row.deposited, row.balance + row.archived_charge, row.reserved, row.open_count)
                 for row in wallets
+            ]
+        async for _, rows in log.scan_prefix(layout.API_KEY_PREFIX, self._undo_log):
+            yield [
+                (name.decode(), 0, row.archived_charge - row.charged, row.reserved, row.held_token_count)
+                for name, row in zip(rows, map(layout.decode_api_key, rows.values()), strict=True)
             ]
         async for charges in log.scan_rows("SELECT wallet_id, charged FROM archived_charges WHERE true", ""):
             yield [(wallet_id, 0, charged, 0, 0) for wallet_id, charged in charges]
@@ -87,6 +98,14 @@ class _Pass:
             if record.paid:
                 self.paid[record.worker_id or ""] += record.paid
             entries.append((record.wallet_id, 0, record.charged, -record.reserved * is_open, -is_open))
+            if record.is_key_limited:
+                held_count = (record.prompt_token_count + record.get_reserved_token_count()) * is_open
+                name = f"{record.wallet_id}.{record.key_id}"
+                entries.append((name, 0, record.charged, -record.reserved * is_open, -held_count))
+            expected = (record.price or DEFAULT_PRICE).compute_charge(record.get_token_count())
+            if record.charged != expected and len(self.price_violations) < MAX_REPORTED_ACCOUNTS:
+                receipt, charged = encode_receipt(record.receipt), record.charged
+                self.price_violations.append(f"receipt={receipt}: {charged=} differs from its price of {expected}")
         return entries
 
     async def _read_earnings(self) -> None:
@@ -133,7 +152,7 @@ async def audit_log(log: LogStorage) -> AuditReport:
         worker_rows=sorted([*worker_rows, *map(tuple, withdrawal_rows)]),
         overdrawn_worker_ids=sorted(key for key, amount in withdrawn.items() if amount > earned[key]),
         budget_rows=budget_rows,
-        refund_violations=await list_excess_refunds(log, log.read_records),
+        receipt_violations=first_pass.price_violations + await list_excess_refunds(log, log.read_records),
     )
 
 

@@ -12,8 +12,9 @@ import msgspec
 from nobleflow.ledger.state import ReceiptRecord, Wallet, get_partition_time
 from nobleflow.ledger.wallets.refund_rows import MAX_GROUP_ROWS
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, get_segment_time
+from nobleflow.protocol.keys import KeyAccount
 
-WALLET_PREFIX, EARNINGS_PREFIX, RECEIPT_PREFIX, LIST_PREFIX = b"w", b"e", b"r", b"l"
+WALLET_PREFIX, API_KEY_PREFIX, EARNINGS_PREFIX, RECEIPT_PREFIX, LIST_PREFIX = b"w", b"a", b"e", b"r", b"l"
 """The names of the last two continue with a time, by which the storages delete a partition's pages."""
 SWITCH_PAGE_NAME = SWITCH_KEY = b"s"
 
@@ -36,11 +37,6 @@ _KEY_PAGE_NAMES = _list_names(b"k", 1 << 12)
 _RETRY_PAGE_NAMES = _list_names(b"y", 1 << 6)
 
 
-class StoredWallet(Wallet):
-    archived_charge: int = 0
-    """The sum of the deleted receipts."""
-
-
 class Earnings(msgspec.Struct, array_like=True, gc=False):
     """Since the switch to the log. The table `earnings` keeps the earlier ones."""
 
@@ -61,7 +57,8 @@ class Switch(msgspec.Struct, array_like=True):
 
 
 encode_row = msgspec.msgpack.Encoder().encode
-decode_wallet = msgspec.msgpack.Decoder(StoredWallet).decode
+decode_wallet = msgspec.msgpack.Decoder(Wallet).decode
+decode_api_key = msgspec.msgpack.Decoder(KeyAccount).decode
 decode_record = msgspec.msgpack.Decoder(ReceiptRecord).decode
 decode_earnings = msgspec.msgpack.Decoder(Earnings).decode
 decode_switch = msgspec.msgpack.Decoder(Switch).decode
@@ -73,6 +70,22 @@ Location = tuple[bytes, bytes]
 def locate_wallet(wallet_id: str) -> Location:
     key = wallet_id.encode()
     return _WALLET_PAGE_NAMES[crc32(key) & 0x3FFF], key
+
+
+def locate_api_key(wallet_id: str, key_id: str) -> Location:
+    """A wallet's keys are spread over 16 consecutive pages."""
+    (name_prefix, _), key_prefix = get_api_key_range(wallet_id)
+    return name_prefix + (crc32(key := key_id.encode()) & 0xF).to_bytes(1), key_prefix + key
+
+
+def get_api_key_range(wallet_id: str) -> tuple[tuple[bytes, bytes], bytes]:
+    """Return the bounds of the pages with the wallet's API keys, and the start of the key of each such row."""
+    key_prefix = wallet_id.encode() + b"."
+    return get_prefix_range(API_KEY_PREFIX + (crc32(key_prefix) & 0x3FF).to_bytes(2)), key_prefix
+
+
+def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
+    return prefix, prefix + b"\xff"
 
 
 def locate_earnings(worker_id: str) -> Location:

@@ -54,10 +54,14 @@ async def scan_records(
         yield list(map(layout.decode_record, rows.values()))
 
 
-async def scan_table_records(log: LogStorage, since: int = 0) -> AsyncIterator[list[ReceiptRecord]]:
+async def scan_table_records(
+    log: LogStorage, since: int = 0, wallet_id: str | None = None
+) -> AsyncIterator[list[ReceiptRecord]]:
     """Yield the receipts from before the switch to the log."""
     selection = f"SELECT {RECEIPT_COLUMNS} FROM all_receipts WHERE true"
-    async for rows in log.scan_rows(selection, get_time_bound(since - MAX_LIST_DELAY_SECONDS)):
+    async for rows in log.scan_rows(
+        selection, get_time_bound(since - MAX_LIST_DELAY_SECONDS), {"wallet_id =": wallet_id}
+    ):
         yield [ReceiptRecord(*row) for row in rows]
 
 
@@ -69,7 +73,7 @@ async def list_page_receipts(
     # A row that passes the filters contains this, so the others need no decoding.
     substring = (operation.worker_id or operation.wallet_id or ("reserved" if operation.only_open else "")).encode()
     entries: list[ListEntry] = []
-    async for names in _scan_candidate_pages(log, operation, before[0] if before else 2**32):
+    async for names in scan_candidate_pages(log, operation.wallet_id, operation.since, before[0] if before else 2**32):
         async for name, rows in log.scan_pages(names):
             first_time = entries[0][0] if len(entries) == operation.limit else operation.since
             if layout.get_page_time(name) + MAX_LIST_DELAY_SECONDS < first_time:
@@ -87,19 +91,22 @@ async def list_page_receipts(
     return entries
 
 
-async def _scan_candidate_pages(log: LogStorage, operation: ListReceipts, last_time: int) -> AsyncIterator[list[bytes]]:
-    """Yield the names of the pages that may have a receipt of the list, the newest first."""
-    times = [time for time in reversed(await list_partition_times(log, operation.since)) if time <= last_time]
-    step = SCAN_PAGE_COUNT if operation.wallet_id else 1
+async def scan_candidate_pages(
+    log: LogStorage, wallet_id: str | None, since: int, last_time: int
+) -> AsyncIterator[list[bytes]]:
+    """Yield the names of the pages that may have a receipt of the period, the newest first."""
+    times = [time for time in reversed(await list_partition_times(log, since)) if time <= last_time]
+    step = SCAN_PAGE_COUNT if wallet_id else 1
     for index in range(0, len(times), step):
         names: Iterable[bytes]
-        if operation.wallet_id:
-            locations = [layout.locate_list(operation.wallet_id, time) for time in times[index : index + step]]
+        if wallet_id:
+            locations = [layout.locate_list(wallet_id, time) for time in times[index : index + step]]
             values = await log.read_values([location[:2] for location in locations])
             names = layout.find_list_entries(b"".join(filter(None, values)), fingerprint=locations[0][2])
         else:
             names = await list_receipt_pages(log, times[index])
-        yield sorted((name for name in names if layout.get_page_time(name) <= last_time), reverse=True)
+        first_time = since - MAX_LIST_DELAY_SECONDS
+        yield sorted((name for name in names if first_time <= layout.get_page_time(name) <= last_time), reverse=True)
 
 
 async def list_worker_accounts(log: LogStorage, operation: ListWorkerAccounts, table_ids: Sequence[str]) -> Result:
@@ -141,9 +148,11 @@ async def list_self_dealing(log: LogStorage, operation: ListSelfDealing) -> Self
 
 
 def _pack_sums(record: ReceiptRecord) -> int:
-    """One integer takes a quarter of the memory of four."""
-    return record.paid << 192 | record.charged << 128 | 1 << 64 | (record.end_reason in CANCELLED_END_REASONS)
+    """One integer takes a fifth of the memory of five."""
+    share = record.price.worker_share_percent if record.price else 100
+    payments = record.paid << 64 | (record.paid * 100 // share if share else 0)
+    return payments << 192 | record.charged << 128 | 1 << 64 | (record.end_reason in CANCELLED_END_REASONS)
 
 
-def _unpack_sums(packed: int) -> tuple[int, int, int, int]:
-    return packed >> 192, (packed >> 128) % 2**64, (packed >> 64) % 2**64, packed % 2**64
+def _unpack_sums(packed: int) -> tuple[int, int, int, int, int]:
+    return packed >> 256, (packed >> 192) % 2**64, (packed >> 128) % 2**64, (packed >> 64) % 2**64, packed % 2**64

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
@@ -135,9 +135,11 @@ class LogStorage:
         async with self._lock:
             pass
 
-    async def scan_rows(self, selection: str, after: object) -> AsyncIterator[Sequence[Row]]:
+    async def scan_rows(
+        self, selection: str, after: object, filters: Mapping[str, object] | None = None
+    ) -> AsyncIterator[Sequence[Row]]:
         """Yield the rows whose first column is above `after`. It must be a key, and `selection` ends in a condition."""
-        while rows := await self._read_rows(selection, after):
+        while rows := await self._read_rows(selection, after, filters):
             await self.yield_to_writer()
             yield rows
             after = rows[-1][0]
@@ -172,7 +174,7 @@ class LogStorage:
                 await self.yield_to_writer()
 
     async def scan_prefix(self, prefix: bytes, undo_log: UndoLog | None = None) -> AsyncIterator[tuple[bytes, Rows]]:
-        async for page in self.scan_pages(await self.list_page_names(prefix, prefix + b"\xff"), undo_log):
+        async for page in self.scan_pages(await self.list_page_names(*layout.get_prefix_range(prefix)), undo_log):
             yield page
 
     async def read_values(self, locations: Sequence[layout.Location]) -> list[bytes | None]:
@@ -220,10 +222,10 @@ class LogStorage:
         self.tables.close()
 
     async def _read_rows(
-        self, selection: str, after: object, filters: dict[str, object] | None = None
+        self, selection: str, after: object, filters: Mapping[str, object] | None = None
     ) -> Sequence[Row]:
         key = selection.split()[1].rstrip(",")
-        query = build_filtered_query(selection, {f"{key} >": after} | (filters or {}), key, SCAN_ROW_COUNT)
+        query = build_filtered_query(selection, {f"{key} >": after, **(filters or {})}, key, SCAN_ROW_COUNT)
         return (await self.read_snapshot(query))[0]
 
     async def _start_log(self) -> None:

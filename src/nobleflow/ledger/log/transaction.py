@@ -7,12 +7,13 @@ together with the batch.
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
+from itertools import chain
 from operator import attrgetter
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import Batch, PageCache, load_log_rows
 from nobleflow.ledger.log.layout import Earnings, Location, Switch, decode_record, encode_row
-from nobleflow.ledger.state import KeyBinding, LedgerState, LogKeys, ReceiptRecord, StateKeys, Steps, Wallet
+from nobleflow.ledger.state import KeyBinding, KeyName, LedgerState, LogKeys, ReceiptRecord, StateKeys, Steps, Wallet
 from nobleflow.ledger.storage.interface import ConstraintError, OutcomeT
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
 from nobleflow.ledger.wallets.refund_rows import (
@@ -24,6 +25,7 @@ from nobleflow.ledger.wallets.refund_rows import (
     list_dependent_keys,
     parse_retry_subject,
 )
+from nobleflow.protocol.keys import KeyAccount
 
 _COMPACTION_BYTES = 2 * MAX_GROUP_ROWS * layout.KEY_ENTRY_BYTES
 """A row of the key index is compacted whenever it grows past a multiple of this, or its first entry expires."""
@@ -33,7 +35,15 @@ _RECENT_LIST_BYTES = 256 * layout.LIST_ENTRY_BYTES
 
 def select_table_keys(keys: StateKeys) -> StateKeys:
     """Return the keys of a transaction's first load, without those of the rows in pages."""
-    page_keys = ("wallet_ids", "receipts", "segment_ids", "key_bindings", "revocation_subjects")
+    page_keys = (
+        "wallet_ids",
+        "receipts",
+        "segment_ids",
+        "key_bindings",
+        "api_keys",
+        "limited_api_keys",
+        "revocation_subjects",
+    )
     return replace(keys, log=LogKeys(), **{name: set() for name in page_keys})  # type: ignore[arg-type]
 
 
@@ -62,6 +72,7 @@ class LogTransaction:
             self.state.handoff_counts[worker_id] = self.state.handoff_counts.get(worker_id, 0) + row.handoff_count
         for dependent_keys in list_dependent_keys(keys, self.state):
             yield from self._load_dependent_rows(dependent_keys)
+        yield from self.load_api_keys(self._list_api_keys(keys))
         outcome = apply(self.state)
         yield from self._store_changes()
         return outcome
@@ -84,6 +95,13 @@ class LogTransaction:
         if "wallets" in self.switch.import_cursors:
             wallets |= (yield from _load_tables(StateKeys(wallet_ids=set(wallet_ids).difference(wallets)))).wallets
 
+    def load_api_keys(self, names: Iterable[KeyName]) -> Steps[None]:
+        values = yield from self.read_values([layout.locate_api_key(*name) for name in names])
+        self.state.keys = {(row.wallet_id, row.key_id): row for row in map(layout.decode_api_key, filter(None, values))}
+
+    def store_api_keys(self, keys: Iterable[KeyAccount]) -> None:
+        self.batch.puts += [(*layout.locate_api_key(key.wallet_id, key.key_id), encode_row(key)) for key in keys]
+
     def load_earnings(self, worker_ids: Collection[str]) -> Steps[list[tuple[str, Location, Earnings]]]:
         values = yield from self.read_values(locations := list(map(layout.locate_earnings, worker_ids)))
         rows = [layout.decode_earnings(value) if value else Earnings() for value in values]
@@ -104,6 +122,14 @@ class LogTransaction:
 
     def load_fences(self, subjects: set[str]) -> Steps[None]:
         self.state.fences |= (yield from _load_tables(StateKeys(fence_subjects=subjects))).fences
+
+    def _list_api_keys(self, keys: StateKeys) -> set[KeyName]:
+        state, names = self.state, set(keys.api_keys)
+        if wallet_ids := {wallet.wallet_id for wallet in state.wallets.values() if wallet.has_limited_key}:
+            names.update(name for name in keys.limited_api_keys if name[0] in wallet_ids)
+            records = chain(state.receipts.values(), *state.call_attempts.values())
+            names.update((record.wallet_id, record.key_id or "") for record in records if record.is_key_limited)
+        return names
 
     def _load_receipts(self, keys: StateKeys) -> Steps[None]:
         values = yield from self.read_values(list(map(layout.locate_receipt, keys.receipts)))
@@ -179,11 +205,12 @@ class LogTransaction:
         changes, puts = self.state.changes, self.batch.puts
         new_records = list(changes.new_receipts.values())
         closed_records = [record for record in changes.settled_receipts if record.receipt not in self._table_receipts]
-        for record in (*new_records, *closed_records):
+        for record in (*new_records, *changes.extended_receipts, *closed_records):
             if not 0 <= record.paid <= record.charged <= record.reserved:
                 raise ConstraintError(f"{record} violates the constraint receipt_amounts")
             puts.append((*layout.locate_receipt(record.receipt), encode_row(record)))
         self.store_wallets(changes.wallets.values())
+        self.store_api_keys(changes.keys.values())
         yield from self.store_revocations(subject for _, subject, _ in changes.revocations)
         for worker_id, location, row in (yield from self.load_earnings({*changes.payments, *changes.handoff_counts})):
             row.earned += changes.payments.get(worker_id, 0)
@@ -194,6 +221,7 @@ class LogTransaction:
         yield from self._index_wallets([record for record in new_records if record.is_accepted])
         changes.settled_receipts = [row for row in changes.settled_receipts if row.receipt in self._table_receipts]
         changes.wallets, changes.new_receipts, changes.payments, changes.handoff_counts = {}, {}, {}, {}
+        changes.keys, changes.extended_receipts = {}, []
 
     def _mark_retries(self, groups: set[KeyBinding]) -> Steps[None]:
         marks = sorted((get_group_time(group).to_bytes(4), layout.locate_retry_mark(*group)) for group in groups)

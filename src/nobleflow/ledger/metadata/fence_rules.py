@@ -18,6 +18,7 @@ from nobleflow.protocol.ledger import (
     Result,
     RevokeKey,
     SetConcurrencyLimit,
+    SetKeyLimits,
     WithdrawEarnings,
 )
 
@@ -31,6 +32,8 @@ def format_fence_subject(operation: FencedOperation) -> str:
     match operation:
         case SetConcurrencyLimit():
             return f"limit:{operation.wallet_id}"
+        case SetKeyLimits():
+            return f"limit:{operation.wallet_id}:{operation.key_id}"
         case RevokeKey():
             return format_key_subject(operation.wallet_id, operation.key_id)
         case Refund() | WithdrawEarnings():
@@ -90,7 +93,7 @@ def apply_unless_fenced(state: LedgerState, operation: FencedOperation, apply: _
     if operation.attempt < (next_attempt := state.fences.get(subject, 0)):
         return _build_attempt_error(operation.attempt, next_attempt)
     result = apply(state, operation)
-    if isinstance(result, OperationError) or isinstance(operation, SetConcurrencyLimit):
+    if isinstance(result, OperationError) or isinstance(operation, SetConcurrencyLimit | SetKeyLimits):
         raise_fence(state, subject)
     return result
 

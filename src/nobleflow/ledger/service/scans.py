@@ -3,9 +3,10 @@
 import asyncio
 from collections.abc import Sequence
 
-from nobleflow.ledger.log import reports
+from nobleflow.ledger.log import directories, reports
 from nobleflow.ledger.log.audit import audit_log
-from nobleflow.ledger.log.storage import get_log
+from nobleflow.ledger.log.storage import LogStorage, get_log
+from nobleflow.ledger.log.usage import compute_usage
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
 from nobleflow.ledger.storage.interface import (
@@ -24,11 +25,18 @@ from nobleflow.ledger.wallets.self_dealing import list_self_dealing
 from nobleflow.ledger.wallets.transfer_rules import build_worker_account
 from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
+    NEEDS_LOG_MESSAGE,
     Audit,
+    FindKey,
+    GetUsage,
+    KeyPage,
+    ListKeys,
     ListReceipts,
     ListSelfDealing,
     ListTransfers,
+    ListWallets,
     ListWorkerAccounts,
+    LogScanOperation,
     OperationError,
     ReceiptInfo,
     ReceiptPage,
@@ -50,7 +58,7 @@ class Scanner:
         self._last_audit_suspects: set[str] = set()
 
     async def run_scan(self, operation: ScanOperation) -> Result:
-        timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts) else None
+        timeout_seconds = operation.timeout_seconds if isinstance(operation, ListReceipts | GetUsage) else None
         try:
             async with asyncio.timeout(timeout_seconds), self._report_slots:
                 if log := get_log(self._storage):
@@ -80,6 +88,12 @@ class Scanner:
                 )
             case Audit():
                 return await self._find_unrepaired_damage() or await (audit_log(log) if log else audit_ledger(storage))
+            case FindKey() if not log:
+                return KeyPage([])
+            case _ if not log:
+                return OperationError("invalid", f"usage and the lists of wallets and keys {NEEDS_LOG_MESSAGE}")
+            case _:
+                return await _scan_log(log, operation)
 
     async def _find_unrepaired_damage(self) -> OperationError | None:
         """New damage raises DamageError, so the client repeats its audit after the repair, but not without end."""
@@ -93,6 +107,18 @@ class Scanner:
             self._last_audit_suspects = error.suspects
             raise
         return None
+
+
+async def _scan_log(log: LogStorage, operation: LogScanOperation) -> Result:
+    match operation:
+        case ListWallets():
+            return await directories.list_wallets(log, operation)
+        case ListKeys():
+            return await directories.list_keys(log, operation)
+        case FindKey():
+            return await directories.find_key(log, operation)
+        case GetUsage():
+            return await compute_usage(log, operation)
 
 
 async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> ReceiptPage:

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 from nobleflow.ledger.metadata.generation_rules import format_generation_subject
 from nobleflow.ledger.state import (
     RECEIPT_COLUMN_COUNT,
+    WALLET_COLUMN_COUNT,
     LedgerState,
     ReceiptRecord,
     StateKeys,
@@ -29,11 +30,11 @@ Row = Sequence[Any]
 ALL_SHARDS = range(8)
 """Transactions on different shards of the wallets do not conflict. The number is part of the schema."""
 
-WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__)
+WALLET_COLUMNS = ", ".join(Wallet.__struct_fields__[:WALLET_COLUMN_COUNT])
 RECEIPT_COLUMNS = ", ".join(ReceiptRecord.__struct_fields__[:RECEIPT_COLUMN_COUNT])
 
 UPDATE_WALLET = "ON CONFLICT (wallet_id) DO UPDATE SET " + ", ".join(
-    f"{column} = excluded.{column}" for column in Wallet.__struct_fields__[1:]
+    f"{column} = excluded.{column}" for column in Wallet.__struct_fields__[1:WALLET_COLUMN_COUNT]
 )
 UPDATE_RECEIPT = "ON CONFLICT (receipt) DO UPDATE SET " + ", ".join(
     f"{column} = excluded.{column}" for column in ("state", "charged", "worker_id", "paid", "key_digest", "end_reason")

@@ -272,7 +272,7 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
             array = parameters.add_value(rows, f"{table}[]")
             insertions.append(f"INSERT INTO {table} SELECT * FROM unnest({array}) {conflict_clause}")
 
-    add_insertion("wallets", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
+    add_insertion("wallets", [row.get_table_row() for row in changes.wallets.values()], UPDATE_WALLET)
     # An upsert finds the partition by tuple routing, and so opens only the partitions that it changes.
     hourly_receipts: list[bytes] = []
     for records, clause in ((changes.new_receipts.values(), ""), (changes.settled_receipts, UPDATE_RECEIPT)):

@@ -345,7 +345,7 @@ def _store_changes(transaction: MirroredTransaction, state: LedgerState) -> None
     changes = state.changes
     update_partition = "ON CONFLICT DO UPDATE SET written_at = excluded.written_at"
     insert_rows("partitions (partition_time, written_at)", list(changes.partitions.items()), update_partition)
-    insert_rows(f"wallets ({WALLET_COLUMNS})", list(map(astuple, changes.wallets.values())), UPDATE_WALLET)
+    insert_rows(f"wallets ({WALLET_COLUMNS})", [row.get_table_row() for row in changes.wallets.values()], UPDATE_WALLET)
     insert_rows(f"receipts ({RECEIPT_COLUMNS})", [row.get_table_row() for row in changes.new_receipts.values()])
     insert_rows(
         f"receipts ({RECEIPT_COLUMNS})", [row.get_table_row() for row in changes.settled_receipts], UPDATE_RECEIPT

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from nobleflow.ledger.state import ReceiptRecord
 from nobleflow.ledger.storage.interface import LedgerStorage, Query, Row, build_filtered_query
-from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX
+from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX, PRICE_SUBJECT_PREFIX
 from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import MAX_UNIX_SECONDS, AuditReport
@@ -60,7 +60,9 @@ EXCEEDED_BUDGETS = f"""
         SELECT account_id, sum(amount) AS refunded FROM transfers
         WHERE {IS_AUTOMATIC_REFUND} GROUP BY account_id
     ) AS refunds LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || account_id
-    WHERE refunded > coalesce(next_attempt, 0) OR refunded > {BUDGET_ALLOWANCE} + (
+    WHERE refunded > coalesce(next_attempt, 0) OR refunded > {BUDGET_ALLOWANCE} * (
+        SELECT coalesce(max(next_attempt), 1) FROM fences WHERE subject = '{PRICE_SUBJECT_PREFIX}' || account_id
+    ) + (
         SELECT coalesce(sum(amount), 0) FROM transfers WHERE account_id = refunds.account_id AND kind = 'deposit'
     ) / {DEPOSIT_TO_BUDGET_RATIO}
     ORDER BY account_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
@@ -106,7 +108,7 @@ async def audit_ledger(storage: LedgerStorage) -> AuditReport:
         worker_rows=worker_rows,
         overdrawn_worker_ids=[worker_id for (worker_id,) in overdrawn_rows],
         budget_rows=budget_rows,
-        refund_violations=await list_excess_refunds(storage),
+        receipt_violations=await list_excess_refunds(storage),
     )
 
 
@@ -117,7 +119,7 @@ def build_report(
     worker_rows: Sequence[Row],
     overdrawn_worker_ids: Sequence[str],
     budget_rows: Sequence[Row],
-    refund_violations: Sequence[str],
+    receipt_violations: Sequence[str],
 ) -> AuditReport:
     stored_deposits, balances, transferred = sums.stored_deposits, sums.balances, sums.transferred
     deposits, refunds, payouts = transferred["deposit"], transferred["refund"], transferred["payout"]
@@ -129,7 +131,7 @@ def build_report(
     for worker_id in overdrawn_worker_ids[:MAX_REPORTED_ACCOUNTS]:
         violations.append(f"worker_id={worker_id}: more was withdrawn than earned")
     violations += [f"wallet_id={wallet_id}: the automatic refunds exceed the budget" for (wallet_id,) in budget_rows]
-    violations += refund_violations[:MAX_REPORTED_ACCOUNTS]
+    violations += receipt_violations[:MAX_REPORTED_ACCOUNTS]
     if stored_deposits != deposits:
         violations.append(f"{stored_deposits=} differs from the sum of {deposits=}")
     if deposits != balances + earnings + revenue + refunds + payouts:

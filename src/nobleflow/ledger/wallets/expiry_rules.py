@@ -6,7 +6,14 @@ their monotonic clocks, so no wrong Unix clock makes anything expire early.
 
 from collections.abc import Collection, Iterable
 
-from nobleflow.ledger.state import PARTITION_SECONDS, LedgerState, Totals, get_partition_time, get_time_bound
+from nobleflow.ledger.state import (
+    PARTITION_SECONDS,
+    LedgerState,
+    ReceiptRecord,
+    Totals,
+    get_partition_time,
+    get_time_bound,
+)
 from nobleflow.protocol.identifiers import get_segment_time
 from nobleflow.protocol.ledger import IDEMPOTENCY_KEY_LIFETIME_SECONDS
 
@@ -15,7 +22,10 @@ KEY_RETENTION_SECONDS = IDEMPOTENCY_KEY_LIFETIME_SECONDS + RUNNING_TIME_STEP_SEC
 """A partition is recent for this much running time after its last new receipt."""
 
 
-def record_partition_write(state: LedgerState, receipt: bytes) -> None:
+def add_receipt(state: LedgerState, record: ReceiptRecord) -> None:
+    """Store a new row, which keeps its partition recent."""
+    receipt = record.receipt
+    state.receipts[receipt] = state.changes.new_receipts[receipt] = record
     partition_time, running_seconds = get_partition_time(get_segment_time(receipt)), state.totals.running_seconds
     if state.partitions.get(partition_time) != running_seconds:
         state.partitions[partition_time] = state.changes.partitions[partition_time] = running_seconds

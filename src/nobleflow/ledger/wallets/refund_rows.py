@@ -17,6 +17,8 @@ MAX_GROUP_ROWS = 256
 """Only this many of a call group's latest settled attempts and of its latest retries count, which bounds each load."""
 BUDGET_SUBJECT_PREFIX = "refund_budget:"
 """The value of a wallet's row in `fences` is the part of its budget that is used."""
+PRICE_SUBJECT_PREFIX = "refund_price:"
+"""The value is the highest output price among the receipts that the wallet's budget has refunded, if above 1."""
 
 _TIME_BYTES = 4
 _TIME_OFFSET = 10**9
@@ -40,6 +42,10 @@ def get_reservation_retry(operation: Reserve) -> RecordRetry | None:
 
 def format_budget_subject(wallet_id: str) -> str:
     return BUDGET_SUBJECT_PREFIX + wallet_id
+
+
+def list_budget_subjects(wallet_id: str) -> tuple[str, str]:
+    return BUDGET_SUBJECT_PREFIX + wallet_id, PRICE_SUBJECT_PREFIX + wallet_id
 
 
 def get_retry_range(group: CallGroup) -> tuple[str, str]:
@@ -80,7 +86,7 @@ def collect_settlement_keys(keys: StateKeys, operation: Settle, reservation: Res
     if operation.is_undelivered:
         keys.refunded_receipts.add(receipt)
     if reservation:
-        keys.fence_subjects.add(format_budget_subject(reservation.wallet_id))
+        keys.fence_subjects.update(list_budget_subjects(reservation.wallet_id))
         if reservation.keyless_attempt:  # It needs the same rows as a retry.
             collect_retry_keys(keys, RecordRetry(reservation.wallet_id, reservation.keyless_attempt))
 
@@ -104,7 +110,8 @@ def list_dependent_keys(keys: StateKeys, state: LedgerState) -> Iterator[StateKe
     wallet_ids = {wallet_id for wallet_id, _ in groups} | {record.wallet_id for record in refunded_records}
     if wallet_ids:
         refund_keys = {(record.wallet_id, record.receipt) for record in records if record.charged}
-        yield StateKeys(receipt_refunds=refund_keys, fence_subjects=set(map(format_budget_subject, wallet_ids)))
+        subjects = {subject for wallet_id in wallet_ids for subject in list_budget_subjects(wallet_id)}
+        yield StateKeys(receipt_refunds=refund_keys, fence_subjects=subjects)
 
 
 def add_dependent_rows(state: LedgerState, loaded_state: LedgerState) -> None:

@@ -22,6 +22,7 @@ from nobleflow.ledger.wallets.refund_rows import (
     get_attempt_index,
     get_call_group,
     get_retry_range,
+    list_budget_subjects,
     list_retry_groups,
 )
 from nobleflow.ledger.wallets.transfer_rules import credit_receipt_refund, describe_wallet
@@ -38,6 +39,7 @@ from nobleflow.protocol.ledger import (
 )
 
 BUDGET_ALLOWANCE = 4096
+"""In tokens, so that it covers the same answers at any price."""
 DEPOSIT_TO_BUDGET_RATIO = 50
 
 _RETRY_SUFFIX = ":retry:"
@@ -161,10 +163,15 @@ def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord) -> Non
 
 
 def _credit_within_budget(state: LedgerState, record: ReceiptRecord, id_suffix: str, amount: int) -> None:
-    budget = BUDGET_ALLOWANCE + state.wallets[record.wallet_id].deposited // DEPOSIT_TO_BUDGET_RATIO
-    amount = min(amount, budget - state.fences.get(format_budget_subject(record.wallet_id), 0))
+    budget_subject, price_subject = list_budget_subjects(record.wallet_id)
+    stored_price = state.fences.get(price_subject, 1)
+    price = max(stored_price, record.price.output_credits_per_token if record.price else 1)
+    budget = BUDGET_ALLOWANCE * price + state.wallets[record.wallet_id].deposited // DEPOSIT_TO_BUDGET_RATIO
+    amount = min(amount, budget - state.fences.get(budget_subject, 0))
     transfer_id = encode_receipt(record.receipt) + id_suffix
     if amount > 0 and transfer_id not in state.receipt_refunds.get(record.receipt, ()):
+        if price > stored_price:
+            state.fences[price_subject] = state.changes.fences[price_subject] = price
         _use_budget(state, record.wallet_id, amount)
         credit_receipt_refund(state, record, transfer_id, amount)
 

@@ -35,17 +35,20 @@ _PAIRS = f"""
 
 
 def select_suspicious_pairs(
-    sums: Sequence[tuple[str, str | None, int, int, int, int]], min_paid: int
+    sums: Sequence[tuple[str, str | None, int, int, int, int, int]], min_paid: int
 ) -> Iterator[SelfDealingPair]:
-    """`sums` has every row of some wallets, with the columns of the innermost query of `_PAIRS`."""
+    """`sums` has every row of some wallets, with the columns of the innermost query of `_PAIRS`.
+
+    After `paid`, it also has what a share of 100% would have paid. Only that is comparable with the charges.
+    """
     totals: defaultdict[str, list[int]] = defaultdict(lambda: [0] * 3)
-    for wallet_id, _, _, *values in sums:
+    for wallet_id, _, _, _, *values in sums:
         totals[wallet_id] = [sum(pair) for pair in zip(totals[wallet_id], values, strict=True)]
-    for wallet_id, worker_id, paid, charged, receipt_count, cancelled_count in sums:
+    for wallet_id, worker_id, paid, gross, charged, receipt_count, cancelled_count in sums:
         total_charged, total_count, total_cancelled = totals[wallet_id]
         other_charged, other_count = total_charged - charged, total_count - receipt_count
         threshold = MIN_RATIO * other_charged
-        if worker_id and paid >= min_paid and (paid * other_count > threshold * receipt_count or paid > threshold):
+        if worker_id and paid >= min_paid and (gross * other_count > threshold * receipt_count or gross > threshold):
             other_sums = other_charged, other_count, total_cancelled - cancelled_count
             yield SelfDealingPair(wallet_id, worker_id, paid, receipt_count, cancelled_count, *other_sums)
 

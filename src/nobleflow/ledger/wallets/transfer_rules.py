@@ -1,6 +1,7 @@
 """The rules that move credits other than by a settlement. A transfer applies once for its account, kind and id."""
 
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, TransferKey, Wallet, Withdrawals
+from nobleflow.ledger.wallets.key_rules import change_receipt_key
 from nobleflow.protocol.ledger import (
     MAX_CREDITS,
     CountResult,
@@ -36,7 +37,8 @@ def create_wallets(state: LedgerState, operation: CreateWallets) -> CountResult 
     if error := _check_deposit_total(state, operation.initial_balance * len(wallet_ids)):
         return error
     for wallet_id in wallet_ids:
-        state.wallets[wallet_id] = state.changes.wallets[wallet_id] = Wallet(wallet_id)
+        wallet = Wallet(wallet_id, has_only_registered_keys=state.has_log)
+        state.wallets[wallet_id] = state.changes.wallets[wallet_id] = wallet
         if operation.initial_balance:
             _add_deposit(state, (wallet_id, "deposit", INITIAL_DEPOSIT_ID), operation.initial_balance)
     return CountResult(len(wallet_ids))
@@ -65,6 +67,8 @@ def credit_receipt_refund(state: LedgerState, record: ReceiptRecord, transfer_id
     state.receipt_refunds.setdefault(record.receipt, {})[transfer_id] = amount
     _record_transfer(state, (record.wallet_id, "receipt_refund", transfer_id), amount)
     _change_balance(state, state.wallets[record.wallet_id], amount)
+    if record.is_key_limited:
+        change_receipt_key(state, record).refunded += amount
 
 
 def withdraw_earnings(state: LedgerState, operation: WithdrawEarnings) -> WorkerAccountList | OperationError:

@@ -16,11 +16,21 @@ from functools import partial
 from nobleflow.protocol.diagnosis import AdmissionPhases, convert_to_milliseconds
 from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, RequestError
 from nobleflow.protocol.generation import CAPABILITIES_CLUSTER_VERSION
-from nobleflow.protocol.ledger import FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
+from nobleflow.protocol.keys import KeyAccount
+from nobleflow.protocol.ledger import ExtendReservation, FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
+from nobleflow.protocol.prices import PRICES_CLUSTER_VERSION
 from nobleflow.protocol.streams import KeyPolicy, NewStream
 from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
+from nobleflow.streams.admission.refusals import (
+    ACCOUNT_REFUSALS,
+    CREDIT_REFUSALS,
+    PRICE_REFUSAL_MESSAGE,
+    RELEASABLE_REFUSALS,
+    describe_refusal,
+    describe_status,
+)
 from nobleflow.streams.admission.request_queue import RequestQueue
 from nobleflow.streams.admission.slot_queue import MAX_WAIT_SECONDS, WaitingRequest
 from nobleflow.streams.admission.slot_waitlist import SlotWaitlist
@@ -40,23 +50,6 @@ _REFUSAL_SECONDS = 0.4
 _WINDOW_CLAIM_SECONDS = 0.3
 """A request that needs longer to reach its reservation waits for a slot or the journal, and must not block others."""
 
-_BLOCKED_RETRY_DELAY_SECONDS = 8
-"""Enough for a half-open earlier attempt to be detected and cancelled, which releases its reservation."""
-
-_LEDGER_REFUSALS: dict[ReserveStatus, tuple[ErrorCode, str]] = {
-    "idempotency_conflict": (
-        "idempotency_conflict",
-        "the Idempotency-Key was used for a different request, or closed by a final close report",
-    ),
-    "insufficient_balance": ("insufficient_balance", "the wallet's available balance is less than max_tokens"),
-    "concurrency_limit": ("concurrency_limit", "the wallet has reached its limit of open streams"),
-    "unauthorized": ("unauthorized", "the API key is revoked or its wallet does not exist"),
-    "invalid": ("invalid", "the ledger refused the request's values"),
-    "too_old": ("unavailable", "the ledger has expired or released the request's segment"),
-    "withdrawn": ("unavailable", "this router lost the journal's quorum"),
-}
-_WALLET_REFUSALS = ("insufficient_balance", "concurrency_limit", "unauthorized")
-
 
 class _Step(Enum):
     HOLDING = auto()
@@ -75,7 +68,7 @@ class _PendingRequest:
     has_waited: bool
     """For the credits of a closed request."""
     step: _Step = _Step.HOLDING
-    reserved_credits: int = 0
+    reservation: ReserveResult | None = None
     is_from_queue: bool = False
     held_at: float = 0.0
 
@@ -161,7 +154,7 @@ class Admission:
         """The segment's next leader withdraws the reservations."""
         for pending in [pending for pending in self.pending_requests.values() if pending.segment is segment]:
             self._remove_request(pending)
-            self._fail_request(pending.reader, RequestError(*_LEDGER_REFUSALS["withdrawn"]))
+            self._fail_request(pending.reader, describe_status("withdrawn"))
 
     # The steps.
 
@@ -196,14 +189,21 @@ class Admission:
         return not is_ledger_slow and not self._holds.is_denial_certain(request, now)
 
     def _receive_precheck(
-        self, request: NewStream, reader: Reader, has_waited: bool, refusal: ReserveStatus | None
+        self,
+        request: NewStream,
+        reader: Reader,
+        has_waited: bool,
+        refusal: ReserveStatus | None,
+        key: KeyAccount | None,
     ) -> None:
+        if key:
+            reader.sink.report_key(key)
         if refusal is not None:
             self._precheck.record_refusal(request.wallet_id, self._context.clock.monotonic())
             if _must_wait_for_credits(request, refusal, has_waited=has_waited):
                 self._find_key(request, reader, partial(self._start_request, request, reader, is_key_unknown=True))
             else:
-                self._refuse_new_request(request, reader, _describe_wallet_refusal(request, refusal))
+                self._refuse_new_request(request, reader, describe_refusal(request, refusal, key))
         elif not reader.is_closed:
             self._hold_slot(request, reader, has_waited=has_waited)
 
@@ -217,6 +217,8 @@ class Admission:
             request.required_capability and (error := self._check_capability(request))
         ):
             self._refuse_new_request(request, reader, error)
+        elif request.price and self._context.cluster_version.value < PRICES_CLUSTER_VERSION:
+            self._refuse_new_request(request, reader, RequestError("invalid", PRICE_REFUSAL_MESSAGE, "model"))
         elif not is_from_queue and self._holds.is_denial_certain(request, now):
             self._wait_for_slot(request, reader, has_waited=has_waited, is_from_queue=False)
         else:
@@ -280,6 +282,11 @@ class Admission:
             model=request.model,
             created_at=int(self._context.ledger.get_receipt_time()),
             keyless_attempt=request.keyless_attempt,
+            price=request.price,
+            prompt_token_count=request.prompt_token_estimate,
+            user=request.user,
+            is_extendable=request.is_max_tokens_default
+            and self._context.cluster_version.allows_type(ExtendReservation),
         )
         self._context.ledger.reserve(operation, partial(self._receive_reserve_result, intent.receipt))
 
@@ -287,8 +294,10 @@ class Admission:
         pending, now = self.pending_requests.get(receipt), self._context.clock.monotonic()
         if pending is None:
             return
+        if result.key:
+            pending.reader.sink.report_key(result.key)
         if result.status == "reserved":
-            pending.step, pending.reserved_credits = _Step.RESERVED, result.reserved
+            pending.step, pending.reservation = _Step.RESERVED, result
             self._accept_request(pending, now)
             return
         # The ledger stores its answer, so a refusal is final before its record commits.
@@ -296,17 +305,19 @@ class Admission:
         pending.segment.append_record(Reject(pending.intent.stream_index))
         if result.status == "too_old":  # The segment may be dated by this router's clock, before the ledger answered.
             pending.segment.stop_accepting_streams()
-        if result.status in _WALLET_REFUSALS:
+        if result.status in ACCOUNT_REFUSALS:
             self._precheck.record_refusal(pending.request.wallet_id, now)
             if _must_wait_for_credits(pending.request, result.status, has_waited=pending.has_waited):
                 self._start_request(pending.request, pending.reader, is_key_unknown=True)
             else:
                 # If a retry's precheck has found the credits, a concurrent request has reserved them since.
-                is_temporary = pending.request.is_keyless_retry and result.status == "insufficient_balance"
+                is_temporary = pending.request.is_keyless_retry and result.status in CREDIT_REFUSALS
                 refusal: ReserveStatus = "concurrency_limit" if is_temporary else result.status
-                self._fail_request(pending.reader, _describe_wallet_refusal(pending.request, refusal))
-            return
-        self._answer_request(pending.reader, result)
+                self._fail_request(pending.reader, describe_refusal(pending.request, refusal, result.key))
+        elif result.status == "invalid":
+            self._fail_request(pending.reader, describe_refusal(pending.request, result.status, None))
+        else:
+            self._answer_request(pending.reader, result)
 
     def _accept_request(self, pending: _PendingRequest, now: float) -> None:
         context, receipt = self._context, pending.intent.receipt
@@ -320,7 +331,8 @@ class Admission:
             opening = Open(
                 pending.intent.stream_index, receipt, int(context.ledger.get_receipt_time()), pending.request
             )
-            leader = pending.segment.accept_stream(opening, pending.reserved_credits)
+            assert pending.reservation is not None, f"{receipt=} is accepted without a reservation"
+            leader = pending.segment.accept_stream(opening, pending.reservation)
             phases_ms = pending.measure_phases(now)
             subscription = pending.reader.bind_stream(receipt, context.outbox.local_id, now)
             leader.propose_acceptance(*slot, subscription, phases_ms, now)
@@ -404,7 +416,7 @@ class Admission:
         if result.earlier_receipt is not None:
             self._attach_reader(reader, result.earlier_receipt)
         else:
-            self._fail_request(reader, RequestError(*_LEDGER_REFUSALS[result.status]))
+            self._fail_request(reader, describe_status(result.status))
 
     def _fail_request(self, reader: Reader, error: RequestError) -> None:
         increment_count(self._context.metrics.refusal_counts, error.code)
@@ -412,11 +424,4 @@ class Admission:
 
 
 def _must_wait_for_credits(request: NewStream, refusal: ReserveStatus, *, has_waited: bool) -> bool:
-    return request.waits_for_released_credits and not has_waited and refusal != "unauthorized"
-
-
-def _describe_wallet_refusal(request: NewStream, refusal: ReserveStatus) -> RequestError:
-    if request.is_keyless_retry and refusal == "concurrency_limit":
-        message = "the wallet's open streams, which may include an earlier attempt of this call, leave no room for it"
-        return RequestError("concurrency_limit", message, retry_after_seconds=_BLOCKED_RETRY_DELAY_SECONDS)
-    return RequestError(*_LEDGER_REFUSALS[refusal])
+    return request.waits_for_released_credits and not has_waited and refusal in RELEASABLE_REFUSALS

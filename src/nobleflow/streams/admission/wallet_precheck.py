@@ -1,4 +1,4 @@
-"""Refuses the requests that a wallet cannot pay for, without a slot, a record or a ledger row.
+"""Refuses the requests that a wallet or a key's limits do not allow, without a slot, a record or a ledger row.
 
 What is remembered of a wallet is never the answer, because a deposit or a settlement may have followed. It only decides
 whether the wallet's requests wait for one read of the wallet, which all requests that arrived before that read share.
@@ -13,10 +13,21 @@ from math import inf
 from typing import NamedTuple
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.ledger import GetWallets, RecordRetry, ReserveStatus, WalletInfo, WalletLedger, WalletList
+from nobleflow.protocol.keys import KeyAccount
+from nobleflow.protocol.ledger import (
+    MAX_BULK_ITEMS,
+    GetWallets,
+    RecordRetry,
+    ReserveStatus,
+    WalletInfo,
+    WalletLedger,
+    WalletList,
+)
+from nobleflow.protocol.prices import DEFAULT_PRICE
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.timeouts import MAX_RELEASE_WAIT_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
+from nobleflow.streams.admission.refusals import RELEASABLE_REFUSALS, count_required_tokens
 
 _REFUSAL_MEMORY_SECONDS = 30.0
 _UNCHECKED_HOLDS_PER_STREAM = 0.03
@@ -26,7 +37,7 @@ _CALM_SECONDS = 1.0
 _RECHECK_INTERVAL_SECONDS = 0.2
 _MAX_WAITING_REQUESTS_PER_WALLET = 4
 
-PrecheckCallback = Callable[[ReserveStatus | None], None]
+PrecheckCallback = Callable[[ReserveStatus | None, KeyAccount | None], None]
 
 
 class _Check(NamedTuple):
@@ -56,7 +67,7 @@ class WalletPrecheck:
         return int(_UNCHECKED_HOLDS_PER_STREAM * stream_count) + (now > self._last_refusal_at + _CALM_SECONDS)
 
     def check_request(self, request: NewStream, callback: PrecheckCallback, *, may_wait: bool) -> None:
-        """Call back with the refusal that a reservation would get, or None."""
+        """Call back with the refusal that a reservation would get, or None, and the account of a limited key."""
         deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS if may_wait else -inf
         self.request_count += 1
         checks, attempt = [_Check(request, callback, deadline)], request.keyless_attempt
@@ -79,45 +90,63 @@ class WalletPrecheck:
             self._queued_checks[wallet_id] += checks
         else:
             self._queued_checks[wallet_id] = []
-            self._ledger.read_wallets(GetWallets([wallet_id]), partial(self._answer_checks, wallet_id, checks))
+            keys = list(dict.fromkeys((wallet_id, check.request.key_id) for check in checks))[:MAX_BULK_ITEMS]
+            self._ledger.read_wallets(GetWallets([wallet_id], keys), partial(self._answer_checks, wallet_id, checks))
 
     def _answer_checks(self, wallet_id: str, checks: list[_Check], result: WalletList) -> None:
         if queued_checks := self._queued_checks.pop(wallet_id):
             self._queue_checks(wallet_id, queued_checks)
-        wallet = result.wallets[0]
+        wallet, keys = result.wallets[0], {key.key_id: key for key in result.keys}
         for check in checks:
-            refusal = _predict_refusal(check.request, wallet)
-            if wallet and (refusal or _is_shortened(check.request, wallet)) and self._can_wait(check, wallet):
+            request, key = check.request, keys.get(check.request.key_id)
+            refusal = _predict_refusal(request, wallet, key) if wallet else "unauthorized"
+            if wallet and self._must_wait(check, refusal, wallet, key, is_extendable=result.extends_reservations):
                 self._waiting_checks.setdefault(wallet_id, []).append(check)
             else:
                 self.request_count -= 1
-                check.callback(refusal)
+                check.callback(refusal, key)
 
-    def _can_wait(self, check: _Check, wallet: WalletInfo) -> bool:
-        request = check.request
+    def _must_wait(
+        self,
+        check: _Check,
+        refusal: ReserveStatus | None,
+        wallet: WalletInfo,
+        key: KeyAccount | None,
+        *,
+        is_extendable: bool,
+    ) -> bool:
+        request, (balance, available) = check.request, _get_credits(wallet, key)
+        if refusal:
+            is_blocked = refusal in RELEASABLE_REFUSALS
+        elif is_extendable:
+            price = request.price or DEFAULT_PRICE
+            is_blocked = request.is_max_tokens_default and price.is_balance_blocked(balance, available)
+        else:
+            is_blocked = available < min(request.max_tokens, balance)  # The open reservations would lower its limit.
         return (
-            wallet.balance >= _get_required_credits(request)
+            is_blocked
+            and balance >= _get_required_credits(request)
             and self._clock.monotonic() < check.deadline
             and len(self._waiting_checks.get(request.wallet_id, ())) < _MAX_WAITING_REQUESTS_PER_WALLET
         )
 
 
+def _get_credits(wallet: WalletInfo, key: KeyAccount | None) -> tuple[int, int]:
+    """Return the balance and the available credits."""
+    return key.limit_credits(wallet.balance, wallet.available) if key else (wallet.balance, wallet.available)
+
+
 def _get_required_credits(request: NewStream) -> int:
-    return 1 if request.is_max_tokens_default else request.max_tokens
+    return (request.price or DEFAULT_PRICE).compute_charge(1 if request.is_max_tokens_default else request.max_tokens)
 
 
-def _is_shortened(request: NewStream, wallet: WalletInfo) -> bool:
-    """Return whether the wallet's open reservations would lower the request's limit."""
-    return wallet.available < min(request.max_tokens, wallet.balance)
-
-
-def _predict_refusal(request: NewStream, wallet: WalletInfo | None) -> ReserveStatus | None:
-    if wallet is None:
-        return "unauthorized"
+def _predict_refusal(request: NewStream, wallet: WalletInfo, key: KeyAccount | None) -> ReserveStatus | None:
     if wallet.concurrency_limit is not None and wallet.open_reservation_count >= wallet.concurrency_limit:
         return "concurrency_limit"
-    if wallet.available < _get_required_credits(request):
+    (balance, available), required_credits = _get_credits(wallet, key), _get_required_credits(request)
+    if available < required_credits:
         # An SDK does not retry a 402, and the call's own earlier attempt may hold the credits.
-        is_temporary = request.is_keyless_retry and wallet.balance >= _get_required_credits(request)
-        return "concurrency_limit" if is_temporary else "insufficient_balance"
-    return None
+        if request.is_keyless_retry and balance >= required_credits:
+            return "concurrency_limit"
+        return "insufficient_balance" if wallet.available < required_credits else "budget_exceeded"
+    return key.find_refusal(request.model, count_required_tokens(request, key)) if key else None

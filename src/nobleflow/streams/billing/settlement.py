@@ -8,13 +8,13 @@ from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
 def build_settlement(summary: StreamSummary, *, is_undelivered: bool, diagnosis: bytes) -> Settle:
     assert summary.end is not None, f"receipt={summary.info.receipt} is settled before its end"
-    payee_id, amount = summary.get_payment()
+    payee_id, paid_token_count = summary.get_paid_tokens()
     last_worker_id = summary.assignments[-1].worker_id if summary.assignments else None
     return Settle(
         summary.info.receipt,
         summary.token_count,
         payee_id,
-        amount,
+        paid_token_count,
         summary.info.wallet_id,
         end_reason=summary.end.reason,
         replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),

@@ -10,7 +10,7 @@ from enum import IntEnum, auto
 
 class Phase(IntEnum):
     PAUSED = auto()
-    """The stream has no verified consumer, so its tokens stay at the worker and are not billed."""
+    """The stream has no verified consumer or awaits credits, so its tokens stay at the worker and are not billed."""
     JOURNALING = auto()
     COMPLETE = auto()
     """A buffered answer has its last token, and waits for a reader that holds all of it."""

@@ -15,12 +15,14 @@ from nobleflow.protocol.diagnosis import AdmissionPhases
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
+from nobleflow.protocol.prices import DEFAULT_PRICE
 from nobleflow.protocol.streams import Assignment, ClosePolicy, DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
 from nobleflow.streams.billing.caller import Caller
 from nobleflow.streams.billing.caller_states import ReaderPresence, ReceiptEvent, ReceiptState, SlotState
+from nobleflow.streams.billing.partial_reservation import PartialReservation
 from nobleflow.streams.billing.settlement import build_settlement
 from nobleflow.streams.leader.context import LeaderContext, RecordSink
 from nobleflow.streams.leader.diagnosis import build_diagnosis
@@ -66,6 +68,7 @@ class StreamLeader:
         "_phase",
         "_reported_epoch",
         "_reported_secrets",
+        "_reservation",
         "_segment",
         "_stream_index",
         "_subscriptions",
@@ -77,8 +80,15 @@ class StreamLeader:
         "state",
     )
 
-    def __init__(self, context: LeaderContext, segment: RecordSink, state: StreamState, max_tokens: int) -> None:
-        """`max_tokens` is what the ledger has reserved. Call `propose_acceptance` or `resume_stream` next."""
+    def __init__(
+        self,
+        context: LeaderContext,
+        segment: RecordSink,
+        state: StreamState,
+        max_tokens: int,
+        reserved_token_count: int,
+    ) -> None:
+        """The last two are as in ACCEPT. Call `propose_acceptance` or `resume_stream` next."""
         now = context.clock.monotonic()
         self._context = context
         self._segment = segment
@@ -91,6 +101,10 @@ class StreamLeader:
         self._caller = Caller(state, context.config.resume_window_seconds, segment.convert_to_unix_time, now)
         self._subscriptions = Subscriptions(context, state, self._caller)
         self._writer = StreamWriter(context, self, segment, max_tokens, now)
+        self._reservation: PartialReservation | None = None
+        if reserved_token_count and state.token_count < max_tokens:
+            self._reservation = PartialReservation(context.ledger, state, reserved_token_count)
+            self._writer.set_reserved_end(self._reservation.token_count)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
         self.standby = self._handoff.standby
         self._waiting_queries: dict[int, tuple[ProcessId, Query]] = {}
@@ -134,7 +148,11 @@ class StreamLeader:
         """Start a new stream with the slot of its admission and its local caller."""
         self._segment.append_record(self.state.opening, len(self.request.generation_request))
         accepted_at = self._segment.convert_to_unix_time(now)
-        self._segment.append_record(Accept(self._stream_index, self._writer.row.max_tokens, accepted_at, phases_ms))
+        max_tokens, reserved_count = (
+            self._writer.row.max_tokens,
+            self._reservation.token_count if self._reservation else 0,
+        )
+        self._segment.append_record(Accept(self._stream_index, max_tokens, accepted_at, phases_ms, reserved_count))
         self._handoff.use_slot(registry_id, offer, now)
         defers_proof = offer.first_token_seconds >= _MIN_DEFERRAL_SECONDS and not self._caller.is_receipt_withheld
         self._subscriptions.add_caller(subscription, now, defers_proof=defers_proof)
@@ -215,7 +233,9 @@ class StreamLeader:
     def has_timeouts(self, now: float) -> bool:
         """Return whether `check_timeouts` has anything to do while tokens flow."""
         subscriptions = self._subscriptions
-        return self._handoff.has_timeouts or (subscriptions.has_leases and subscriptions.has_expired_lease(now))
+        if self._handoff.has_timeouts or self._reservation:
+            return True
+        return subscriptions.has_leases and subscriptions.has_expired_lease(now)
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         subscriptions = self._subscriptions
@@ -229,6 +249,7 @@ class StreamLeader:
             return
         if self.state.info and self._segment.convert_to_unix_time(now) > self.state.accepted_at + _MAX_DEFERRAL_SECONDS:
             self.require_proof(now)
+        self._extend_reservation(now)
         self._update_billing_state(now)
         self._handoff.expire_leases(read_at, now)
         self.advance_handoff(now)
@@ -237,8 +258,9 @@ class StreamLeader:
     def _schedule_checks(self) -> None:
         """The periodic round selects streams by their rows. Call it whenever a check may have become due earlier."""
         handoff, subscriptions = self._handoff, self._subscriptions
-        quiet_until = handoff.quiet_until if subscriptions.vocabulary and not subscriptions.has_leases else -inf
-        self._writer.schedule_checks(quiet_until, may_have_timeouts=handoff.has_timeouts or subscriptions.has_leases)
+        is_polled = subscriptions.has_leases or self._reservation is not None
+        quiet_until = handoff.quiet_until if subscriptions.vocabulary and not is_polled else -inf
+        self._writer.schedule_checks(quiet_until, may_have_timeouts=handoff.has_timeouts or is_polled)
 
     def _load_vocabulary(self) -> bool:
         request = self.request
@@ -334,6 +356,24 @@ class StreamLeader:
         unpaid_work.count_open_stream(self.request, -1)
         unpaid_work.record_end(self.request.wallet_id, charged_count, discarded_count)
 
+    def _receive_extension(self, result: ReserveResult) -> None:
+        reservation, now = self._reservation, self._context.clock.monotonic()
+        if reservation is None or self._phase >= Phase.COMPLETE:
+            return
+        reservation.apply_result(result)
+        self._writer.set_reserved_end(reservation.token_count)
+        if reservation.token_count == self._writer.row.max_tokens:
+            self._reservation = None
+        self._extend_reservation(now, may_ask=False)
+        self._update_billing_state(now)
+
+    def _extend_reservation(self, now: float, *, may_ask: bool = True) -> None:
+        if self._reservation and self._phase < Phase.COMPLETE:
+            if self._reservation.is_exhausted(self._writer.row.next_offset):
+                self.end_stream("length", now)
+            elif may_ask:
+                self._reservation.request_extension(self._writer.row.next_offset, self._receive_extension)
+
     def _settle_credits(self, now: float) -> None:
         self._apply_event(Event.END_COMMITTED, now)
         if self.state.end and self.state.end.is_withdrawn:
@@ -344,7 +384,8 @@ class StreamLeader:
         operation = build_settlement(
             state.build_summary(), is_undelivered=state.is_undelivered, diagnosis=build_diagnosis(state)
         )
-        self._paid_amount = None if operation.worker_id is None else operation.worker_token_count
+        price = self.request.price or DEFAULT_PRICE
+        self._paid_amount = None if operation.worker_id is None else price.compute_payment(operation.worker_token_count)
         self._context.ledger.settle(operation, self._receive_settle_result)
 
     def _receive_settle_result(self, result: SettleResult | ReserveResult) -> None:
@@ -505,7 +546,7 @@ class StreamLeader:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if is_preemptible else -1)
         is_lent = is_preemptible and self.state.has_lent_slot
         self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
-        is_billed = caller.slot_state is SlotState.BILLED
+        is_billed = caller.slot_state is SlotState.BILLED and not (self._reservation and self._writer.awaits_credits)
         self._apply_event(Event.CONSUMER_PRESENT if is_billed else Event.CONSUMER_ABSENT, now)
 
     def _start_buffering(self, now: float) -> None:
@@ -591,6 +632,10 @@ class StreamLeader:
     def handle_writer_event(self, event: WriterEvent, finish_code: int, now: float) -> None:
         if event == WriterEvent.GAP:
             self._handoff.handle_token_gap(now)
+            return
+        if self._reservation and event == WriterEvent.CONTEXT_FULL and self._writer.awaits_credits:
+            self._extend_reservation(now)
+            self._update_billing_state(now)
             return
         try:
             reason = self._writer.evaluate_event(event, finish_code)

@@ -22,7 +22,17 @@ class InvalidOutputError(Exception):
 
 
 class StreamWriter:
-    __slots__ = ("_context_tokens", "_has_stop_match", "_is_enabled", "_is_fenced", "_state", "_table", "row")
+    __slots__ = (
+        "_context_end",
+        "_context_tokens",
+        "_has_stop_match",
+        "_is_enabled",
+        "_is_fenced",
+        "_reserved_end",
+        "_state",
+        "_table",
+        "row",
+    )
 
     def __init__(
         self, context: LeaderContext, leader: "StreamLeader", segment: RecordSink, max_tokens: int, now: float
@@ -33,6 +43,7 @@ class StreamWriter:
         model = _find_model(context.config.models, state.opening.request.model)
         self._context_tokens = state.opening.request.context_tokens or model.context_tokens
         self._is_enabled = self._is_fenced = self._has_stop_match = False
+        self._reserved_end = max_tokens
         self.row = row = context.writers.table.allocate_row(leader)
         row.segment_number, row.stream_index = segment.number, state.opening.stream_index
         row.epoch, row.next_offset, row.max_tokens = state.epoch, state.token_count, max_tokens
@@ -99,6 +110,16 @@ class StreamWriter:
     def schedule_checks(self, quiet_until: float, *, may_have_timeouts: bool) -> None:
         self.row.quiet_until, self.row.may_have_timeouts = quiet_until, may_have_timeouts
 
+    def set_reserved_end(self, offset: int) -> None:
+        """Accept no token from `offset` on. The kernel reports reaching it as CONTEXT_FULL."""
+        self._reserved_end = offset
+        self._update_end_offset()
+        self._update_row()
+
+    @property
+    def awaits_credits(self) -> bool:
+        return self._reserved_end <= self.row.next_offset < min(self._context_end, self.row.max_tokens)
+
     def set_awaits_proof(self, awaits_proof: bool) -> None:
         self.row.awaits_proof = awaits_proof
 
@@ -147,7 +168,11 @@ class StreamWriter:
             raise InvalidOutputError("empty_answer")
 
     def _set_context_end(self, prompt_token_count: int) -> None:
-        end_offset = max(1, self._context_tokens - prompt_token_count)
+        self._context_end = max(1, self._context_tokens - prompt_token_count)
+        self._update_end_offset()
+
+    def _update_end_offset(self) -> None:
+        end_offset = min(self._context_end, self._reserved_end)
         self.row.context_end_offset = end_offset if end_offset < self.row.max_tokens else 0
 
     def _update_row(self) -> None:

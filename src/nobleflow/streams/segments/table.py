@@ -24,6 +24,7 @@ from nobleflow.protocol.ledger import (
     ListDeletions,
     RecordDeletion,
     ReleaseSegment,
+    ReserveResult,
     WithdrawReservation,
 )
 from nobleflow.streams.leader.context import LeaderContext
@@ -153,10 +154,12 @@ class Segment:
     def unwatch_tokens(self, leader: StreamLeader) -> None:
         self._token_listeners.pop(leader, None)
 
-    def accept_stream(self, opening: Open, max_tokens: int) -> StreamLeader:
+    def accept_stream(self, opening: Open, reservation: ReserveResult) -> StreamLeader:
         """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
         self._table.events.request_local_delivery()
-        return StreamLeader(self._table.context, self, self.add_stream(opening), max_tokens)
+        token_count = reservation.get_token_count()
+        limits = (reservation.max_tokens, token_count) if reservation.max_tokens > token_count else (token_count, 0)
+        return StreamLeader(self._table.context, self, self.add_stream(opening), *limits)
 
     def withdraw_intent(self, intent: Intent) -> None:
         """Needs no record first: only the leader that proposed an INTENT has its request, so no other can accept it."""
@@ -215,7 +218,8 @@ class Segment:
             if stream.info is None:
                 self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
             else:
-                StreamLeader(context, self, stream, stream.info.max_tokens).resume_stream(context.clock.monotonic())
+                leader = StreamLeader(context, self, stream, stream.info.max_tokens, stream.reserved_token_count)
+                leader.resume_stream(context.clock.monotonic())
         for intent in self.intents.values():
             self.withdraw_intent(intent)
         for process_id in sorted(self.searcher_ids):

@@ -1,0 +1,76 @@
+"""The operator's procedures that take several operations. The commands and the management API share them."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from nobleflow.ledger.client import LedgerClient, LedgerError
+from nobleflow.protocol.keys import NO_LIMITS, KeyLimits
+from nobleflow.protocol.ledger import (
+    Amount,
+    CreateKey,
+    FindKey,
+    GetRevocations,
+    GetWallets,
+    Identifier,
+    KeyInfo,
+    OperationError,
+    WithdrawEarnings,
+)
+
+
+class Payout(Struct, forbid_unknown_fields=True):
+    worker_id: Identifier
+    amount: Amount
+
+
+class PayoutResult(Struct):
+    worker_id: str
+    amount: int
+    status: Literal["paid", "insufficient_balance", "conflict", "invalid", "not_found"]
+    """Send the money only for `paid`, which a repeat reports again."""
+    message: str | None = None
+
+
+async def register_key(
+    client: LedgerClient, wallet_id: str, key_id: str, limits: KeyLimits, timeout_seconds: float
+) -> None:
+    """Raise LedgerError unless the key may be issued. One without limits also works if the ledger cannot store it."""
+    wallets, revocations = await asyncio.gather(
+        client.execute(GetWallets([wallet_id]), timeout_seconds),
+        client.execute(GetRevocations([(wallet_id, key_id)], []), timeout_seconds),
+    )
+    if wallets.wallets[0] is None:
+        raise LedgerError(OperationError("not_found", f"{wallet_id=} does not exist"))
+    if revocations.keys:
+        raise LedgerError(OperationError("conflict", f"{key_id=} is revoked permanently"))
+    if limits != NO_LIMITS or await client.supports_operation(CreateKey, timeout_seconds):
+        await client.execute(CreateKey(wallet_id, key_id, limits), timeout_seconds)
+
+
+async def find_key(client: LedgerClient, wallet_id: str, key_id: str, timeout_seconds: float) -> KeyInfo | None:
+    """Raise LedgerError for an unknown key. Return None if the ledger has no log, and so cannot know."""
+    if not await client.supports_operation(FindKey, timeout_seconds):
+        return None
+    return next(iter((await client.execute(FindKey(wallet_id, key_id), timeout_seconds)).keys), None)
+
+
+async def pay_out_earnings(
+    client: LedgerClient, payout_id: str, payouts: Sequence[Payout], timeout_seconds: float
+) -> list[PayoutResult]:
+    """Each payout succeeds or fails by itself. After LedgerUnavailableError, repeat them all."""
+    if len({payout.worker_id for payout in payouts}) < len(payouts):
+        raise LedgerError(OperationError("invalid", "each worker_id may occur only once among the payouts"))
+
+    async def pay_out(payout: Payout) -> PayoutResult:
+        try:
+            await client.execute(
+                WithdrawEarnings("payout", payout.worker_id, payout_id, payout.amount), timeout_seconds
+            )
+        except LedgerError as error:
+            return PayoutResult(payout.worker_id, payout.amount, error.code, error.message)
+        return PayoutResult(payout.worker_id, payout.amount, "paid")
+
+    return await asyncio.gather(*map(pay_out, payouts))

@@ -1,0 +1,79 @@
+"""The lists of wallets and of keys. They are in the order of the pages, so each part costs only its own rows."""
+
+from nobleflow.ledger.log import layout
+from nobleflow.ledger.log.storage import LogStorage
+from nobleflow.ledger.log.usage import compute_usage
+from nobleflow.ledger.metadata.revocation_rules import format_key_subject
+from nobleflow.ledger.wallets.transfer_rules import describe_wallet
+from nobleflow.protocol.keys import NO_LIMITS, KeyAccount
+from nobleflow.protocol.ledger import (
+    FindKey,
+    GetUsage,
+    KeyInfo,
+    KeyPage,
+    ListKeys,
+    ListWallets,
+    OperationError,
+    WalletPage,
+)
+
+
+async def list_wallets(log: LogStorage, operation: ListWallets) -> WalletPage:
+    await log.import_tables()
+    after = layout.locate_wallet(operation.after) if operation.after else None
+    values = await _read_following_rows(log, layout.get_prefix_range(layout.WALLET_PREFIX), after, operation.limit)
+    return WalletPage([describe_wallet(layout.decode_wallet(value)) for value in values])
+
+
+async def list_keys(log: LogStorage, operation: ListKeys) -> KeyPage:
+    after = layout.locate_api_key(*operation.after) if operation.after else None
+    bounds, prefix = layout.get_prefix_range(layout.API_KEY_PREFIX), b""
+    if operation.wallet_id:
+        bounds, prefix = layout.get_api_key_range(operation.wallet_id)
+    values = await _read_following_rows(log, bounds, after, operation.limit, prefix)
+    return await _describe_keys(log, list(map(layout.decode_api_key, values)))
+
+
+async def find_key(log: LogStorage, operation: FindKey) -> KeyPage | OperationError:
+    await log.import_tables()
+    wallet_id, key_id = operation.wallet_id, operation.key_id
+    wallet, key = await log.read_values([layout.locate_wallet(wallet_id), layout.locate_api_key(wallet_id, key_id)])
+    if wallet is None:
+        return OperationError("not_found", f"{wallet_id=} does not exist")
+    page = await _describe_keys(log, [layout.decode_api_key(key) if key else KeyAccount(wallet_id, key_id, 0)])
+    is_known = key or page.keys[0].is_revoked or not layout.decode_wallet(wallet).has_only_registered_keys
+    if is_known or (await compute_usage(log, GetUsage(0, wallet_id=wallet_id, key_id=key_id, group_by=()))).rows:
+        return page
+    return OperationError("not_found", f"{wallet_id=} has no {key_id=}: it was neither created nor charged here")
+
+
+async def _read_following_rows(
+    log: LogStorage, bounds: tuple[bytes, bytes], after: layout.Location | None, limit: int, key_prefix: bytes = b""
+) -> list[bytes]:
+    after = after or (b"", b"")
+    values: list[bytes] = []
+    async for name, rows in log.scan_pages(name for name in await log.list_page_names(*bounds) if name >= after[0]):
+        values += (rows[key] for key in sorted(rows) if key.startswith(key_prefix) and (name, key) > after)
+        if len(values) >= limit:
+            break
+    return values[:limit]
+
+
+async def _describe_keys(log: LogStorage, keys: list[KeyAccount]) -> KeyPage:
+    await log.import_tables()
+    subjects = (format_key_subject(key.wallet_id, key.key_id) for key in keys)
+    revocations = await log.read_values(list(map(layout.locate_revocation, subjects)))
+    return KeyPage(
+        [
+            KeyInfo(
+                key.wallet_id,
+                key.key_id,
+                key.created_at or None,
+                bool(revocation),
+                key.limits or NO_LIMITS,
+                spent=key.charged - key.refunded if key.limits else None,
+                reserved=key.reserved if key.limits else None,
+            )
+            for key, revocation in zip(keys, revocations, strict=True)
+        ]
+    )

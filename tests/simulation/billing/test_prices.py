@@ -1,0 +1,100 @@
+"""Prices, and the partial reservations of wallets with few credits."""
+
+import pytest
+from msgspec.structs import replace
+
+from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.prices import ModelPrice
+from nobleflow.router.core.config import CoreConfig
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.sdk_calls import get_net_charge, wait_for_settlements
+
+PRICE = ModelPrice(3, worker_share_percent=50, prompt_credits_per_thousand_tokens=250)
+
+
+def start_cluster(balance, price=None):
+    cluster = SimulatedCluster(config=CoreConfig(models=(replace(SIMULATED_MODEL, price=price or ModelPrice()),)))
+    cluster.ledger.create_wallet("small", balance)
+    return cluster.start(4)
+
+
+def open_stream(cluster, **fields):
+    return cluster.open_stream(**{"wallet_id": "small", "max_tokens": None, "answer_length": 1000} | fields)
+
+
+@pytest.mark.parametrize(("has_log", "version"), [(True, 1), (False, 2)], ids=["version 1", "tables"])
+def test_priced_request_is_refused_until_the_ledger_can_store_its_price(has_log, version):
+    cluster = start_cluster(1000, PRICE)
+    cluster.ledger.state.has_log, cluster.cluster_version.value = has_log, version
+
+    client = open_stream(cluster, max_tokens=10)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.response.status == 400 and "upgrade finalize" in client.error.message
+    assert not cluster.ledger.list_accepted_receipts()
+
+
+def test_prompt_of_a_stream_without_a_token_is_free():
+    cluster = start_cluster(1000, PRICE)
+    client = open_stream(cluster, max_tokens=10, prompt_length=3000)
+    cluster.run_until(lambda: client.receipt, step_seconds=0.005)
+    assert cluster.ledger.state.wallets["small"].reserved == 750 + 30
+
+    client.cancel()
+    wait_for_settlements(cluster, client)
+
+    assert (client.token_ids, get_net_charge(cluster, "small")) == ([], 0)
+
+
+@pytest.mark.parametrize("api", ["native", "chat"])
+def test_request_without_max_tokens_does_not_delay_or_refuse_the_next(api):
+    cluster = start_cluster(500)
+    first = open_stream(cluster, api=api, answer_length=300)
+    cluster.run_until(lambda: first.token_times)
+
+    others = [open_stream(cluster, api=api, answer_length=50, router=cluster.routers[0]) for _ in range(3)]
+    cluster.run_until(lambda: all(client.receipt for client in others), timeout_seconds=1)
+    wait_for_settlements(cluster, first, *others)
+
+    assert {client.end.reason for client in (first, *others)} == {"stop"}
+    assert get_net_charge(cluster, "small") == 450
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+def test_lone_answer_can_spend_the_whole_balance_without_a_stall(is_streaming):
+    cluster = start_cluster(1001, PRICE)
+
+    client = open_stream(cluster, api="chat", is_streaming=is_streaming)
+    wait_for_settlements(cluster, client)
+
+    assert (client.end.reason, client.end.token_count, get_net_charge(cluster, "small")) == ("length", 332, 1001)
+    assert not is_streaming or client.get_longest_stall() < 0.15
+
+
+def test_openai_answer_waits_for_the_credits_of_a_closed_request():
+    cluster = start_cluster(500)
+    closed = open_stream(cluster, api="chat", max_tokens=495)
+    cluster.run_until(lambda: closed.token_times)
+
+    closed.disconnect()
+    following = open_stream(cluster, api="chat", answer_length=100)
+    wait_for_settlements(cluster, following)
+
+    assert following.end == ("stop", 100)
+
+
+def test_answer_waits_for_the_ledger_and_a_new_leader_continues_it_with_the_same_worker():
+    cluster = start_cluster(400)
+    client = open_stream(cluster, answer_length=300, router=cluster.routers[0])
+    cluster.run_until(lambda: len(client.token_ids) > 120)
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.advance_time(15)
+    assert len(client.token_ids) == cluster.ledger.get_record(client.receipt).reserved < 300
+
+    cluster.routers[0].kill()
+    cluster.advance_time(5)
+    cluster.ledger.outage_started_at = None
+    wait_for_settlements(cluster, client)
+
+    record = cluster.ledger.get_record(client.receipt)
+    assert (client.end.reason, record.charged, record.paid) == ("stop", 300, 300)
