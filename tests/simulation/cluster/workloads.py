@@ -13,7 +13,9 @@ POOR_WALLET_ID = "nearly-empty"
 CPU_UTILIZATIONS = (0.5, 0.92, 0.92, 0.7)
 
 
-def build_cluster(random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None, zone_count=1, price=None):
+def build_cluster(
+    random, shapes=((3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (3, 2)), config=None, zone_count=1, price=None
+):
     """Return a running cluster without workers. A shape is a number of routers and of processes in each."""
     config = config or CoreConfig(
         resume_window_seconds=random.choice([2, 5]),
