@@ -7,3 +7,95 @@ did not fit through one machine's network.
 
 One 32-core machine cannot answer that, because the routers alone need 64 cores. The smallest cluster that does has 16 machines of eight cores, each with
 a router and its load, one of four cores with half of the killed router's load, and three of four cores for the ledger.
+
+The first run left a second question for the same machines: do the tails end if routers shift no load to each other?
+
+## Method
+Both runs used 508cd089 on Python 3.14, with TLS and the replicated ledger, at scale 1 for the whole 360 s. The machines were AMD EPYC virtual machines on shared hosts, and their
+network was a tunnel that ran on their own cores. Each router had cores 0 to 3, and its clients and workers cores 4 to 7. `python -m benchmarks.time_budget` made the figures from the history.
+
+Arrivals follow a schedule, so the job as a whole always takes 360 s. What can be slow is a request. The limits are counted for each stream:
+
+| Limit | How it is counted |
+|---|---|
+| First token | Three client round trips (TCP, TLS, request), one worker round trip, and the prompt's prefill on its worker alone. |
+| Answer | That, plus decoding on the same worker alone. A fleet that is two thirds full cannot reach it, because jobs share their worker. |
+| Stall after a lost worker | One round trip to a replacement that has the context ready. That needs a standby for every stream, [which we reject](standby-cost.md). Without one, add the prefill below. |
+| Stall after a killed router | Three client round trips: the reset, TCP, TLS and the request. |
+| CPU | 5 µs per token, the [native floor](token-path-budget.md), which is 12 of the routers' 64 cores. |
+
+**Neither run is valid:** 38 and 24 of the 67 load processes were late for over 2% of the time, nearly all on machines that lost time to their host or dropped packets.
+
+| | Run 1 | Run 2 | Target |
+|---|---|---|---|
+| Seed; [shifting by headroom](load-balancing.md) | 3201; on | 3202; off | |
+| Tokens/s; interruptions; unplanned exits | 2,330,000; 0; 0 | 2,356,000; 0; 0 | |
+| Violations | **17,299 late keepalives, 2 late interruptions** | 0 | 0 |
+| Rejected for overload | **1.33%** | 0.010% | 0.1% |
+| Stall p99: storm; burst; killed router, s | **8.70; 5.99; 31.3** | **1.64**; 1.51; **1.90** | 0.9; 1.6; 1.1 |
+| Added latency p50 / p99, ms | 109 / **1,873** | 86 / **271** | p99 150 |
+| False handoffs per 1,000 streams | 15.0 | 2.7 | |
+| µs per token: routers; ledger | 19.5; 0.6 | 16.6; 0.5 | |
+| Packets/s that a typical machine sent to others | 31,000 | 9,600 | |
+
+## The table
+Run 2. Times are seconds. A phase's "slowest 1%" is its mean over the streams with the longest total, so that column adds up. The stalls of lost workers cover the streams whose longest stall was the handoff.
+
+| | Typical (p50) | p99 | Slowest 1% | Limit (p50) | Typical over limit |
+|---|---|---|---|---|---|
+| **Answer** (1,125,439 streams) | **13.56** | **58.7** | **63.7** | 9.61 | 1.4 |
+| **First token** | **1.29** | **3.04** | **3.56** | 0.85 | 1.5 |
+| - client's round trips (injected) | 0.15 | 0.61 | 0.25 | | |
+| - admission, until the worker has the prompt | 0.20 | 0.69 | 0.59 | | |
+| - worker's queue and prefill | 0.77 | 2.33 | 2.45 | | |
+| - report, journal and write | 0.10 | 0.34 | 0.27 | | |
+| **Stall in the storm** (2,022) | **0.49** | **1.35** | **3.16** | 0.03, or 0.33 with the prefill | 15, or 1.5 |
+| - detection and search | 0.01 | 0.52 | 1.34 | | |
+| - replacement's queue and prefill | 0.29 | 0.71 | 0.49 | | |
+| - waiting for the epoch | 0.00 | 0.53 | 0.61 | | |
+| - report, journal and write | 0.06 | 0.52 | 0.72 | | |
+| **Stall in the burst** (2,713) | **0.89** | **1.55** | **1.65** | 0.04, or 0.78 with the prefill | 25, or 1.1 |
+| - detection and search | 0.05 | 0.32 | 0.37 | | |
+| - replacement's queue and prefill | 0.74 | 1.26 | 1.19 | | |
+| - epoch, report, journal and write | 0.05 | 0.28 | 0.09 | | |
+| **Stall after the router's kill** (4,003) | **1.28** | **1.91** | **2.00** | 0.15 | **8.7** |
+| - before the kill, and the client's reconnection | 0.27 | 0.86 | 0.41 | | |
+| - the worker's reconnection, beyond that | 0.02 | 0.44 | 0.07 | | |
+| - **routers: takeover, journal and write** | **0.92** | **1.58** | **1.52** | | |
+| **CPU per token,** µs | **17.1** | | | 5 | **3.4** |
+
+Where a row joins two phases, its p50 and p99 are the sums of theirs.
+
+| When were the machines done? | Half of the routers | 90% | The last | The long tail |
+|---|---|---|---|---|
+| After the kill, half of a router's resumed streams had a token | 1.22 | 1.32 | 1.46 | 0.14 |
+| After the kill, all of them had | 1.82 | 2.07 | 2.14 | 0.07 |
+| After a loss in the burst, half of a router's streams had | 0.96 | 1.01 | 1.05 | 0.04 |
+| A router's storm stall p99 | 0.90 | 1.7 | 6.2 | 4.5 |
+| A router's stall p99 of unaffected streams | 0.42 | 1.3 | 3.3 | 2.0 |
+
+| What the routers' cores did | Share |
+|---|---|
+| Computing: the interpreter 28%, TLS 7%, libc 4%, compiled kernels and other modules 8% | 47% |
+| Sending, in the kernel. On the loopback that includes the delivery. | 12% |
+| Receiving, polling, accepting and other kernel work | 11% |
+| The test network's tunnel | 4% |
+| Disk: the journal's and the archive's threads. The disk was busy for 9 to 17% of the time. | 2% |
+| Idle, waiting for the next tick or for input | 23% |
+
+Those are `perf` samples of four machines over 15 s of the storm. Over the whole run, the cores of the 16 were 15 to 35% idle, 1 to 14% stolen, and waited for the disk for 1%. The ledger's primary was 73% idle.
+
+## Why the last ones were last
+- **A slower machine.** Three machines lost 13 to 14% of their time to the host, in episodes that left them no idle time, and a fourth had one such episode and dropped packets. With the killed router, three of those four hold 95% of the slowest 1% of the unaffected
+  streams. On the nine quietest routers the storm's p99 was 0.79 to 0.91 s. The profiler ran on one of the three slow machines when it first stalled, and may have contributed.
+- **More work.** After a kill, a few followers each take over several hundred streams on top of their own, and most of the stall passes after the client and the worker are back. The router whose own clients waited longest also logged the most stalls of its event loop then.
+- **A defect.** When a process has many waiting searches and few free slots, the search stalls its event loop: for up to 2.4 s of CPU time in run 1. The silence then causes false handoffs, and so more searches.
+- **Packets, in run 1.** A machine's tunnel carries about 55,000 packets/s. Shifting moved clients and workers away from routers whose machine also ran those clients and workers, so each shifted stream cost that machine more CPU and packets than before, and it shifted more.
+  The machines that dropped packets had most of the worst tails. Real clients are never on the router's machine, so this loop belongs to the test set-up, but it shows what a lossy router does: one of them took over the killed router's segments and kept them, and their streams waited for 30 s.
+
+## Wrong guesses
+- **That slow hosts can be screened out.** We loaded all cores of 24 machines for 20 s, and kept the best 16. Between two such tests four minutes apart, one machine went from 0 to 21% stolen time and another from 26 to 4%.
+- **That dividing the killed router's load was enough.** It was in run 2, where those two machines sent 46,000 and 52,000 packets/s, and one dropped 8,240.
+
+## What follows
+The machines were busy, so each needs less to do: any CPU saved is slack against stolen time. The takeover is furthest from its limit among the things that routers control. The search's stalls come first, because they turn a slow machine into a cascade.

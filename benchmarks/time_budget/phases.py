@@ -110,7 +110,7 @@ def divide_stall(receipt, request, jobs, workers, faults, router_id):
     for lost_job, job in pairwise(jobs):
         if job.first_token_at is not None and started_at - 0.5 < job.assigns[0].received_at < ended_at:
             for fault in faults.list_job_faults(lost_job):
-                if fault.kind == "worker_drop":
+                if fault.kind == "worker_drop" and lost_job.prepared_at < fault.started_at:
                     yield f"Stall, {fault.name}", divide_handoff(request, job, workers[job.worker_id], fault, router_id)
     if not node_faults and not worker_faults:
         limit_seconds = 1 / workers[jobs[0].worker_id].decode_tokens_per_second
