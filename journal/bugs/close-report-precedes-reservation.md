@@ -30,5 +30,5 @@ The marker's receipt was at first the time and a hash, so each marker got a page
 
 **Tests.** `test_request_that_races_its_final_report_pays_nothing` in the simulator, `test_closed_key_*` on every storage, and four mutants.
 
-**Cost.** One ledger row for each final report. Ordinary requests do no more work. Reports have no rate limit, so a wallet without credits can write such rows
+**Cost.** One ledger row for each final report. Ordinary requests do no more work. Reports at first had no rate limit, so a wallet without credits could write such rows
 ([closes-7](closes-7-reports-have-no-rate-limit.md)).

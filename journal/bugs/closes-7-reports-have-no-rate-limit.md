@@ -1,7 +1,5 @@
 # closes-7: final close reports have no rate limit
 
-Status: open
-
 Found by an independent test (run by a model) of [the closed idempotency key](close-report-precedes-reservation.md).
 
 ## How it showed
@@ -14,13 +12,14 @@ wrote one ledger row, about 800 a second.
 From cluster version 2 on, a final report stores its key even if the key names no stream, because its request may still arrive. The report needs
 a valid API key, but neither credits nor a slot, and no limit counts a wallet's reports. The rows expire like any receipt.
 
-## Why it is not fixed
+## Fix
 
-It was found too late for this release, and no fix was attempted. A limit must not refuse the reports of a caller that aborts many real
-requests at once, because that caller would then be charged. Until then, an operator can stop such a wallet by revoking its API keys.
+A limit must not refuse the reports of a caller that aborts many real requests at once, because that caller would then be charged. So the ledger counts only the reports whose key
+names no stream: a wallet may send 500 at once, and then 10 a second. A further one gets 429 and writes nothing. Our clients repeat it, and by then a real request
+has arrived, so its key is known and the report passes. A report for a known key writes at most one row for each reservation.
+
+A bucket in each router process was rejected, because the bound would grow with the cluster, and a router cannot tell the two kinds apart. The bucket is one row of `fences`, so it also works without the log.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_overload_issues.py`:
-`test_closes_7_wallet_without_credits_cannot_write_a_ledger_row_for_each_close_report`. No limit is defined yet, so it only requires
-that at most half of 1,600 reports in 2 s write a row.
+`tests/simulation/billing/test_close_report_limit.py`. Of 1,600 reports in 2 s, about 520 write a row, and the report of a real request in that flood is still refunded.

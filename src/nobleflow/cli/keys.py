@@ -65,12 +65,18 @@ class LimitOptions:
 
 @key_app.command("create")
 @expand_option_groups
-def create_key(ledger: LedgerAccess, options: LimitOptions, wallet_id: IdArgument, as_json: JsonOption = False) -> None:
-    """Create an API key that spends from a wallet. Only its id is stored, so the key is shown only once."""
-    key_id, limits = generate_id("key"), options.apply_options(NO_LIMITS)
-    ledger.run_procedure(lambda client: register_key(client, wallet_id, key_id, limits, COMMAND_TIMEOUT_SECONDS))
-    api_key = sign_api_key(ledger.read_secrets(), wallet_id, key_id)
-    print_record({"wallet_id": wallet_id, "key_id": key_id, "api_key": api_key}, as_json=as_json)
+def create_key(
+    ledger: LedgerAccess,
+    options: LimitOptions,
+    wallet_id: IdArgument,
+    key_id: Annotated[str | None, declare_id_option("The same id gives the same key. Default: a random one.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create an API key that spends from a wallet. Only its id and its limits are stored."""
+    new_id, limits = key_id or generate_id("key"), options.apply_options(NO_LIMITS)
+    ledger.run_procedure(lambda client: register_key(client, wallet_id, new_id, limits, COMMAND_TIMEOUT_SECONDS))
+    api_key = sign_api_key(ledger.read_secrets(), wallet_id, new_id)
+    print_record({"wallet_id": wallet_id, "key_id": new_id, "api_key": api_key}, as_json=as_json)
 
 
 @key_app.command("limit")

@@ -111,7 +111,7 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
     """The lowest level that is logged: debug, info, warning or error."""
 
     def __post_init__(self) -> None:
-        if self.simulate and SIMULATED_MODEL not in self.models:
+        if self.simulate and all(model.name != SIMULATED_MODEL.name for model in self.models):
             force_setattr(self, "models", (*self.models, SIMULATED_MODEL))
         if not self.models:
             raise ConfigError(
