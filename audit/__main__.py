@@ -64,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
 def run_main() -> int:
     options = parse_arguments()
     if options.command == "models":
-        print(export_models(options.vocabulary_file))
+        print(export_models(options.vocabulary_file, has_prices=True))
         return 0
     if options.command == "scenarios" and options.is_isolated:
         return 0 if asyncio.run(run_scenario(options.patterns[0], options.output_directory)) else 1

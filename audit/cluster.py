@@ -178,7 +178,14 @@ class Node:
 
 class Cluster:
     def __init__(
-        self, output_directory: Path, router_count: int, process_count: int, ledger: str, *, has_tls: bool = False
+        self,
+        output_directory: Path,
+        router_count: int,
+        process_count: int,
+        ledger: str,
+        *,
+        has_tls: bool = False,
+        has_prices: bool = False,
     ) -> None:
         def create_node(node_id: str, host_number: int) -> Node:
             return Node(node_id, host_number, output_directory / f"{node_id}.log")
@@ -193,7 +200,7 @@ class Cluster:
         self.router_urls = [f"http{scheme_suffix}://{node.host}:8400" for node in self.routers]
         self.worker_urls = [f"ws{scheme_suffix}://{node.host}:8401/v1/worker" for node in self.routers]
         self.model_settings = [
-            export_models(output_directory.resolve() / "vocabulary.json", fingerprint)
+            export_models(output_directory.resolve() / "vocabulary.json", fingerprint, has_prices=has_prices)
             for fingerprint in (MODEL_FINGERPRINT, OTHER_FINGERPRINT)
         ]
         for node in self.routers:

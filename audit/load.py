@@ -116,6 +116,9 @@ class Load:
             self.api_keys[wallet_id] = (await self.ledger.run("key", "create", wallet_id))["api_key"]
             self.record.wallets.append(WalletRecord(wallet_id, balance))
         self.record.responses_wallet_id = wallet_id
+        while (answer := await self.api.fetch_json("/v1/models", self.api_keys[wallet_id]))[0] in (0, 503):
+            await asyncio.sleep(0.2)
+        self.record.prices = {model["id"]: model["price"] for model in answer[1]["data"]}
 
     async def create_worker(self, worker_index: int) -> None:
         random = self.create_random()
@@ -237,6 +240,7 @@ class Load:
         await asyncio.gather(*(read_pending_streams() for _ in range(16)), *map(read_earnings, record.workers))
         for wallet in record.wallets:
             wallet.final = await self.ledger.run("wallet", "show", wallet.wallet_id)
+            record.usage[wallet.wallet_id] = (await self.ledger.run("usage", "--wallet-id", wallet.wallet_id))["total"]
         record.ledger_audit = await self.ledger.run("ledger", "audit", allowed_codes=(0, 4))
 
     async def read_final_stream(self, receipt: str, wallet_id: str, deadline: float) -> FinalStream:

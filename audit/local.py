@@ -60,7 +60,14 @@ async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: 
 
 
 async def run_local_cluster(options: argparse.Namespace) -> None:
-    cluster = Cluster(options.output_directory, options.routers, options.processes, options.ledger, has_tls=options.tls)
+    cluster = Cluster(
+        options.output_directory,
+        options.routers,
+        options.processes,
+        options.ledger,
+        has_tls=options.tls,
+        has_prices=True,
+    )
     if options.changes:
         for node in cluster.nodes:
             node.set_clock_offset(0)

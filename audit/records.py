@@ -16,6 +16,15 @@ OTHER_FINGERPRINT = "audit-2"  # The second version of CHANGING_MODEL, with anot
 JsonObject = dict[str, Any]
 Interval = tuple[float, float]
 
+PRICES: dict[str, JsonObject] = {
+    SCARCE_MODEL: {"output_credits_per_token": 5, "worker_share_percent": 70},
+    CHANGING_MODEL: {
+        "output_credits_per_token": 2,
+        "worker_share_percent": 33,
+        "prompt_credits_per_thousand_tokens": 250,
+    },
+}
+
 
 class TokenEvent(Struct, array_like=True):
     time: float
@@ -147,6 +156,8 @@ class HostRecord(Struct):
     final_streams: dict[str, FinalStream] = {}
     ledger_receipts: dict[str, JsonObject] = {}
     ledger_audit: JsonObject = {}
+    prices: dict[str, JsonObject] = {}  # By model, as /v1/models showed them at the start.
+    usage: dict[str, JsonObject] = {}  # By wallet, the report's total.
 
 
 class Fault(Struct):

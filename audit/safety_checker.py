@@ -56,6 +56,14 @@ def merge_resumed_epochs(assignments: list[JsonObject]) -> list[JsonObject]:
     ]
 
 
+USAGE_SUMS = "prompt_token_count", "token_count", "charged", "refunded", "paid_amount"
+
+
+def compute_charge(price: JsonObject, prompt_token_count: int, token_count: int) -> int:
+    prompt_credits = (prompt_token_count * price.get("prompt_credits_per_thousand_tokens", 0) + 999) // 1000
+    return token_count and prompt_credits + token_count * price.get("output_credits_per_token", 1)
+
+
 class SafetyChecker:
     def __init__(self, hosts: list[HostRecord], faults: FaultRecord | None, verdict: Verdict) -> None:
         self.hosts = hosts
@@ -80,7 +88,7 @@ class SafetyChecker:
                 self.check_request(host, request)
             self.check_response_calls(host)
             for receipt in host.final_streams.keys() - self.deleted_receipts:
-                self.check_settlement(receipt, host.final_streams[receipt], host.ledger_receipts.get(receipt))
+                self.check_settlement(host, receipt, host.final_streams[receipt], host.ledger_receipts.get(receipt))
             for call in host.response_calls:
                 if call.deletion_status:
                     self.check_deleted_settlement(call, host.ledger_receipts.get(call.response["id"]))
@@ -112,10 +120,13 @@ class SafetyChecker:
         self.require("idempotency", request.conflict_status != 200, receipt, conflict_status=request.conflict_status)
         self.require("explicit_end", request.end_time, receipt, last_error=request.readings[-1].error)
         row = host.ledger_receipts.get(receipt, {})
-        is_reserved = (row.get("wallet_id"), row.get("reserved")) == (request.wallet_id, request.max_tokens)
+        reserved = compute_charge(host.prices.get(request.model, {}), len(request.prompt), request.max_tokens)
+        is_reserved = (row.get("wallet_id"), row.get("reserved")) == (request.wallet_id, reserved)
+        is_reserved &= row.get("model", request.model) == request.model
+        is_reserved &= row.get("prompt_token_count", len(request.prompt)) == len(request.prompt)
         self.require("reservation", is_reserved, receipt, row=row, max_tokens=request.max_tokens)
         for status, response in request.receipt_responses:
-            self.require("reservation", response.get("reserved") == request.max_tokens, receipt, status=status)
+            self.require("reservation", response.get("reserved") == reserved, receipt, status=status)
             if response.get("state") == "settled":
                 self.require("settled_once", response.items() <= row.items(), receipt, earlier=response, final=row)
 
@@ -215,7 +226,7 @@ class SafetyChecker:
             observed = (seen.worker_id, seen.epoch, seen.start_offset, seen.prefix_checksum)
             self.require("prefix", observed in expected_assignments, receipt, seen=observed, journal=assignments)
 
-    def check_settlement(self, receipt: str, final: FinalStream, row: JsonObject | None) -> None:
+    def check_settlement(self, host: HostRecord, receipt: str, final: FinalStream, row: JsonObject | None) -> None:
         if not self.require("settled_once", row and row["state"] == "settled", receipt, row=row):
             return
         end = final.reading.end
@@ -223,11 +234,13 @@ class SafetyChecker:
             self.require("retention", not row["charged"], receipt, row=row, error=final.reading.error)
             return
         token_count = len(list_token_ids(final.reading))
-        self.require(
-            "charge", row["charged"] == row["token_count"] == token_count, receipt, row=row, token_count=token_count
-        )
+        # `reservation` compares these two fields with the request.
+        price, prompt_token_count = host.prices.get(row.get("model"), {}), row.get("prompt_token_count", 0)
+        expected = compute_charge(price, prompt_token_count, token_count), token_count
+        self.require("charge", (row["charged"], row["token_count"]) == expected, receipt, row=row, expected=expected)
         last = merge_resumed_epochs(final.details["assignments"])[-1] if final.details["assignments"] else None
-        amount = token_count - last["start_offset"] if last and "reason" in end else 0
+        own_count = token_count - last["start_offset"] if last and "reason" in end else 0
+        amount = compute_charge(price, prompt_token_count, own_count) * price.get("worker_share_percent", 100) // 100
         is_right = (row["paid_amount"] or 0) == amount and (not amount or row["paid_worker_id"] == last["worker_id"])
         self.require("payee", is_right, receipt, row=row, last=last, end=end)
 
@@ -256,6 +269,9 @@ class SafetyChecker:
             balance = wallet.deposited - sum(row["charged"] - row["refunded"] for row in rows)
             is_exact = (final.get("balance"), final.get("reserved")) == (balance, 0)
             self.require("balance", is_exact, wallet_id, expected_balance=balance, final=final)
+            if usage := host.usage.get(wallet_id):
+                sums = {name: sum(row[name] for row in rows) for name in USAGE_SUMS} | {"request_count": len(rows)}
+                self.require("usage", sums.items() <= usage.items(), wallet_id, usage=usage, expected=sums)
             for sample in filter(None, [*wallet.samples, final]):
                 is_covered = 0 <= sample["reserved"] <= sample["balance"] and sample["available"] >= 0
                 self.require("non_negative", is_covered, wallet_id, sample=sample)

@@ -10,7 +10,7 @@ import zlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from audit.records import CHANGING_MODEL, MAIN_MODEL, MODEL_FINGERPRINT, SCARCE_MODEL, JsonObject
+from audit.records import CHANGING_MODEL, MAIN_MODEL, MODEL_FINGERPRINT, PRICES, SCARCE_MODEL, JsonObject
 
 WORKERS_PER_HOST = 32
 FORBIDDEN_BIT = 1 << 16
@@ -63,10 +63,13 @@ def export_model(vocabulary_file: Path, fingerprint: str) -> JsonObject:
     return model | {"vocabulary_file": str(vocabulary_file), "max_tokens_per_second": 100}
 
 
-def export_models(vocabulary_file: Path, changing_fingerprint: str = MODEL_FINGERPRINT) -> str:
+def export_models(
+    vocabulary_file: Path, changing_fingerprint: str = MODEL_FINGERPRINT, *, has_prices: bool = False
+) -> str:
     """Write the vocabularies to `vocabulary_file` and beside it, and return the routers' `models` setting as JSON."""
     model = changing_model = export_model(vocabulary_file, MODEL_FINGERPRINT)
     if changing_fingerprint != MODEL_FINGERPRINT:
         changing_model = export_model(vocabulary_file.with_stem(changing_fingerprint), changing_fingerprint)
     models = {MAIN_MODEL: model, SCARCE_MODEL: model, CHANGING_MODEL: changing_model}
-    return json.dumps([entry | {"name": name} for name, entry in models.items()])
+    prices = {name: {"price": price} for name, price in PRICES.items() if has_prices}
+    return json.dumps([entry | {"name": name} | prices.get(name, {}) for name, entry in models.items()])

@@ -47,6 +47,15 @@ class HistoryError(Exception):
     """A directory is not a readable history."""
 
 
+class PriceRecord(Struct, frozen=True):
+    """The `price` of the model's entry."""
+
+    output_credits_per_token: int = 1
+    worker_share_percent: int = 100
+    prompt_credits_per_thousand_tokens: int = 0
+    priority_output_credits_per_token: int | None = None
+
+
 class RunRecord(Struct, kw_only=True):
     format_version: int = HISTORY_FORMAT_VERSION
     workload_name: str
@@ -61,7 +70,10 @@ class RunRecord(Struct, kw_only=True):
     """The mean of the exponential delay that is added to each frame of a worker."""
     resume_window_seconds: float = DEFAULT_RESUME_WINDOW_SECONDS
     retention_seconds: float = DEFAULT_RETENTION_SECONDS
+    price: PriceRecord = PriceRecord()
     """The routers' settings."""
+    has_text_prompts: bool = False
+    """Routers then count a prompt by its bytes, which the history lacks."""
 
 
 class Record(Struct, array_like=True, gc=False):
@@ -235,6 +247,7 @@ class ReceiptView(Struct, gc=False):
     refunded: int = 0
     token_count: int | None = None
     """None in a history that was recorded without it."""
+    prompt_token_count: int = 0
 
 
 class AssignmentView(Struct, gc=False):

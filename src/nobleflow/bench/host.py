@@ -228,6 +228,8 @@ class _Host:
             jitter_seconds=workload.fleet.jitter_ms / 1000,
             resume_window_seconds=cluster.find_router_seconds("resume-window-seconds", DEFAULT_RESUME_WINDOW_SECONDS),
             retention_seconds=cluster.find_router_seconds("retention-seconds", DEFAULT_RETENTION_SECONDS),
+            price=cluster.find_price(),
+            has_text_prompts=settings.api != "native",
         )
         write_run_record(self._options.history_directory, run)
         print_status(f"{len(schedule.requests):,} requests, {len(schedule.workers):,} workers, seed {workload.seed}")

@@ -9,12 +9,14 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from nobleflow.bench.history import PriceRecord
 from nobleflow.bench.workload import Workload
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.credentials import Secrets
+from nobleflow.protocol.generation import SIMULATED_MODEL
 
 DRAIN_TIMEOUT_SECONDS = 300.0
 """How long open streams are awaited after `duration_s`, and after the last progress of a worker on one of them."""
@@ -68,6 +70,14 @@ class ClusterDescription(Struct):
             return min(float(parser.parse_known_args(router.command)[0].seconds) for router in self.routers)
         except argparse.ArgumentError as error:
             raise ConfigError(f"a router's command in the cluster description is invalid: {error}") from error
+
+    def find_price(self) -> PriceRecord:
+        """Return the price that the first router's flag `--models` gives to the simulated model."""
+        parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+        parser.add_argument("--models", default="[]")
+        entries = msgspec.json.decode(parser.parse_known_args(self.routers[0].command)[0].models)
+        prices = (entry.get("price", {}) for entry in entries if entry["name"] == SIMULATED_MODEL.name)
+        return msgspec.convert(next(prices, {}), PriceRecord)
 
     def create_tls_context(self) -> ssl.SSLContext | None:
         if not self.tls_ca_file:

@@ -25,6 +25,7 @@ from nobleflow.bench.history import (
     HistoryWriter,
     JobRecord,
     LoadSample,
+    PriceRecord,
     ReceiptView,
     RequestRecord,
     ResponseRecord,
@@ -109,7 +110,7 @@ class History:
         self.wallet = WalletRead("wallet", 30, 60, True, 200, 20, 0, 20)
         self.old_worker = WorkerRecord(worker_id="old", class_name="", slot_count=1, rtt_seconds=0, earnings=0)
         self.new_worker = replace(self.old_worker, worker_id="new", earnings=6)
-        self.retention_seconds = 600
+        self.retention_seconds, self.price = 600, PriceRecord()
         self.records = [self.request, self.old_job, self.new_job, self.old_claim, self.new_claim, self.read]
         self.global_records = [self.wallet, self.old_worker, self.new_worker]
 
@@ -118,6 +119,13 @@ class History:
         self.wallet.balance = self.wallet.available = 30 - charge
         self.new_worker.earnings = self.new_claim.amount = payment
         self.new_claim.status = "paid" if worker_id else "fenced"
+
+    def apply_price(self, charge=32, payment=10, reserved=62):
+        """3 credits for each token, 2 for the prompt, and a share of 50%."""
+        self.price, self.request.prompt_token_count = PriceRecord(3, 50, 150), 7
+        self.settle(charge, "new", payment)
+        update(self.receipt, reserved=reserved, token_count=10)
+        update(self.wallet, initial_balance=100, balance=100 - charge, available=100 - charge)
 
     def interrupt(self, time):
         """Lose "new" at 4.5 s, after 10 tokens, and end the stream at `time`."""
@@ -240,6 +248,7 @@ class History:
             router_ids=["r0", "r1", "r2"],
             ledger_ids=[],
             retention_seconds=self.retention_seconds,
+            price=self.price,
         )
         write_run_record(directory, run)
         writer = HistoryWriter(directory, "test")
@@ -264,6 +273,7 @@ def expire_readback(history, time):
 
 
 LEGAL_CHANGES = {
+    "priced": lambda h: h.apply_price(),
     "none": lambda h: None,
     "rejections": lambda h: (h.add_request(402), h.add_request(429)),
     "duplicate reader": lambda h: h.add_duplicate(),
@@ -409,6 +419,9 @@ ILLEGAL_CHANGES = [
     ("wrong_reservation", lambda h: update(h.receipt, reserved=10)),
     ("wrong_charge", lambda h: h.settle(16, "new", 6)),
     ("wrong_charge", lambda h: setattr(h.receipt, "token_count", 9)),
+    ("wrong_reservation", lambda h: h.apply_price(reserved=60)),
+    ("wrong_charge", lambda h: h.apply_price(charge=31)),
+    ("wrong_payment", lambda h: h.apply_price(payment=9)),
     ("wrong_refund", lambda h: setattr(h.receipt, "refunded", 10)),
     ("charge_without_reader", lambda h: h.abandon(10, "stop")),
     ("charge_without_reader", lambda h: (h.abandon(9), update(h.new_job, emit_times=EMIT_TIMES))),

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from nobleflow.bench.checker.stream import StreamHistory, count_tokens, get_end_offset
 from nobleflow.bench.checker.timeline import Timeline
-from nobleflow.bench.history import EndMarker, ReceiptView
+from nobleflow.bench.history import EndMarker, ReceiptView, RunRecord
 
 DISCONNECT_DETECTION_SECONDS = 10.0
 """For a half-open connection: a keepalive interval, the TCP timeout of 5 s, and the reader's lease."""
@@ -16,12 +16,14 @@ DISCONNECT_DETECTION_SECONDS = 10.0
 class Settlement(NamedTuple):
     """What the history says that a receipt must have moved."""
 
+    token_count: int
+    reservation: int
     charge: int
     worker_id: str | None
     payment: int
 
 
-def check_billing(stream: StreamHistory, timeline: Timeline) -> Settlement:
+def check_billing(stream: StreamHistory, timeline: Timeline, run: RunRecord) -> Settlement:
     view = stream.read.receipt_view if stream.read else None
     if stream.read is None:
         stream.report("incomplete_history", "the receipt was not read after the run")
@@ -30,8 +32,8 @@ def check_billing(stream: StreamHistory, timeline: Timeline) -> Settlement:
         view = None
     end = stream.end or (_infer_end(stream, view) if view else None)
     if end is None:
-        return Settlement(0, None, 0)
-    settlement = _compute_settlement(stream, end, view)
+        return _apply_price(stream, run, view, 0, None, 0)
+    settlement = _apply_price(stream, run, view, end.token_count, *_find_payee(stream, end, view))
     if view is not None:
         _check_receipt(stream, view, settlement)
     _check_claims(stream, settlement)
@@ -39,24 +41,48 @@ def check_billing(stream: StreamHistory, timeline: Timeline) -> Settlement:
     return settlement
 
 
+def _apply_price(
+    stream: StreamHistory,
+    run: RunRecord,
+    view: ReceiptView | None,
+    token_count: int,
+    worker_id: str | None,
+    worker_token_count: int,
+) -> Settlement:
+    """Follows docs/prices.md."""
+    request, price = stream.request, run.price
+    token_credits = price.output_credits_per_token
+    if request.is_priority and price.priority_output_credits_per_token is not None:
+        token_credits = price.priority_output_credits_per_token
+    prompt_token_count = view.prompt_token_count if view and run.has_text_prompts else request.prompt_token_count
+    prompt_credits = (prompt_token_count * price.prompt_credits_per_thousand_tokens + 999) // 1000
+    reservation, charge, work = (
+        count and prompt_credits + count * token_credits
+        for count in (request.max_tokens, token_count, worker_token_count)
+    )
+    return Settlement(token_count, reservation, charge, worker_id, work * price.worker_share_percent // 100)
+
+
 def _infer_end(stream: StreamHistory, view: ReceiptView) -> EndMarker:
     """Nobody saw the end marker, so the charge may be any count between the tokens received and those generated."""
     spans = [span for response in stream.responses for span in response.spans]
     received_count = max((span.offset + count_tokens(span.fingerprints) for span in spans), default=0)
     generated_count = max(map(get_end_offset, stream.jobs), default=0)
-    token_count = max(received_count, min(view.charged or 0, generated_count))
+    settled_count = (view.charged or 0) if view.token_count is None else view.token_count
+    token_count = max(received_count, min(settled_count, generated_count))
     # The last worker of a done stream is its payee even if it delivered no token.
     return EndMarker("done" if view.paid_worker_id else "interrupted", "unknown", token_count, math.inf)
 
 
-def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView | None) -> Settlement:
+def _find_payee(stream: StreamHistory, end: EndMarker, view: ReceiptView | None) -> tuple[str | None, int]:
+    """Also return the number of its own tokens."""
     if end.event == "interrupted" or not stream.epochs:
-        return Settlement(end.token_count, None, 0)
+        return None, 0
     *replaced_epochs, last_epoch = stream.epochs
     # Without the admin API's list, a last epoch that no worker received is visible only as a payment of 0.
     has_epoch_list = stream.read is not None and stream.read.stream_view is not None
     if not has_epoch_list and end.reason != "stop" and view and view.paid_worker_id != last_epoch.worker_id:
-        return Settlement(end.token_count, None, 0)
+        return None, 0
     # A worker is replaced only when another continues, but one whose output was invalid may not continue.
     first_own_epoch = last_epoch
     while (
@@ -64,18 +90,20 @@ def _compute_settlement(stream: StreamHistory, end: EndMarker, view: ReceiptView
     ):
         first_own_epoch = replaced_epochs.pop()
     if any(epoch.worker_id == last_epoch.worker_id for epoch in replaced_epochs):
-        return Settlement(end.token_count, None, 0)
-    return Settlement(end.token_count, last_epoch.worker_id, end.token_count - first_own_epoch.start_offset)
+        return None, 0
+    return last_epoch.worker_id, end.token_count - first_own_epoch.start_offset
 
 
 def _check_receipt(stream: StreamHistory, view: ReceiptView, expected: Settlement) -> None:
-    max_tokens = stream.request.max_tokens
-    if view.reserved != max_tokens:
-        stream.report("wrong_reservation", f"reserved={view.reserved}, but {max_tokens=}")
-    if view.charged != expected.charge or expected.charge > max_tokens:
-        stream.report("wrong_charge", f"charged={view.charged} for token_count={expected.charge} with {max_tokens=}")
-    if view.token_count not in (None, expected.charge):
-        stream.report("wrong_charge", f"the receipt has token_count={view.token_count}, expected {expected.charge}")
+    max_tokens, token_count = stream.request.max_tokens, expected.token_count
+    if view.reserved != expected.reservation:
+        stream.report("wrong_reservation", f"reserved={view.reserved}, but {max_tokens=} costs {expected.reservation}")
+    if view.charged != expected.charge or token_count > max_tokens:
+        stream.report(
+            "wrong_charge", f"charged={view.charged}, expected {expected.charge} for {token_count=} with {max_tokens=}"
+        )
+    if view.token_count not in (None, token_count):
+        stream.report("wrong_charge", f"the receipt has token_count={view.token_count}, expected {token_count}")
     if view.refunded:
         stream.report("wrong_refund", f"refunded={view.refunded}, but the client got the receipt and made no SDK retry")
     if (view.paid_amount or 0) != expected.payment or (expected.payment and view.paid_worker_id != expected.worker_id):

@@ -127,7 +127,7 @@ def _check_partition(
     for stream in _read_streams(directory, partition_index, run, result):
         check_delivery(stream)
         check_termination(stream, timeline, run.resume_window_seconds)
-        settlement = check_billing(stream, timeline)
+        settlement = check_billing(stream, timeline, run)
         if search := find_failed_search(stream, timeline):
             summary.failed_searches.append(search)
         if unserved_stream := find_unserved_stream(stream, timeline):
@@ -138,11 +138,11 @@ def _check_partition(
             summary.payments[settlement.worker_id] += settlement.payment
         open_until = stream.surely_open_until - CLOCK_TOLERANCE_SECONDS
         summary.reservations_by_wallet[stream.request.wallet_id].append(
-            Reservation(stream.accepted_at, open_until, stream.request.max_tokens, settlement.charge)
+            Reservation(stream.accepted_at, open_until, settlement.reservation, settlement.charge)
         )
         result.stream_count += 1
         result.interrupted_stream_count += stream.end is not None and stream.end.event == "interrupted"
-        result.token_count += settlement.charge
+        result.token_count += settlement.token_count
         result.handoff_count += max(0, len(stream.epochs) - 1)
         result.claim_count += len(stream.claims)
     return summary
