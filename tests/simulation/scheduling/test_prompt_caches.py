@@ -69,6 +69,17 @@ def test_router_learns_of_its_conversations_on_other_routers_workers(cluster_ver
     assert (count_cached_tokens(cluster, run_turn(cluster, first)) > 0) == is_shared
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_turn_on_another_router_hits_only_while_relays_are_cheap(is_loaded):
+    cluster = start_cluster([12, 12, 12], process_count=1, slot_count=4)
+    for _ in range(32 * is_loaded):
+        cluster.open_stream(router=cluster.routers[0], answer_length=200, wallet_id=OTHER_WALLET_ID)
+    cluster.advance_time(2)
+    first = run_turn(cluster)
+    cluster.advance_time(2)
+    assert (count_cached_tokens(cluster, run_turn(cluster, first, router_index=1)) == 0) == is_loaded
+
+
 def test_another_wallets_equal_prompt_is_placed_and_timed_as_if_nothing_were_cached():
     def probe(cached_topic):
         cluster = start_cluster([4, 4, 4])

@@ -135,23 +135,28 @@ class CacheIndex:
             holders.popitem(last=False)
 
     def send_changes(self, now: float, *, is_loaded: bool) -> None:
-        if (self._unsent_changes or self._unsent_batches) and (not is_loaded or now >= self._next_sibling_update_at):
-            self._next_sibling_update_at = now + _SIBLING_UPDATE_SECONDS
-            if includes_others := not is_loaded or now >= self._next_other_update_at:
-                self._next_other_update_at = now + _OTHER_UPDATE_SECONDS
-            self._send_batches(includes_others=includes_others)
+        """This router's processes get all changes, and another router's get those of its streams.
 
-    def _send_batches(self, *, includes_others: bool) -> None:
-        """Every process of this router gets all changes, and those of another router get the ones of its streams."""
+        With few streams, a load balancer's bound often sends a turn to another router, and a relay costs nothing that
+        is scarce. So the neighbors' routers then get all changes too.
+        """
+        if not (self._unsent_changes or self._unsent_batches) or (is_loaded and now < self._next_sibling_update_at):
+            return
+        self._next_sibling_update_at = now + _SIBLING_UPDATE_SECONDS
         local_id, changes, self._unsent_changes = self._outbox.local_id, self._unsent_changes, []
         for leader_id, change in changes:
             if not is_same_router(leader_id, local_id):
                 self._unsent_batches.setdefault(leader_id, []).append(change)
-        batches = {local_id: [change for _, change in changes]} if changes else {}
-        if includes_others:
-            batches, self._unsent_batches = batches | self._unsent_batches, {}
-        process_ids = [peer.info.process_id for peer in self._membership.list_peers() if peer.is_alive]
-        for leader_id, batch in batches.items():
-            for process_id in process_ids:
-                if is_same_router(process_id, leader_id):
-                    self._outbox.send(process_id, UpdateCacheIndex(batch))
+        if changes:
+            neighbor_ids = [] if is_loaded else [peer.info.process_id for peer in self._membership.list_neighbors()]
+            self._send_to_routers([local_id, *neighbor_ids], [change for _, change in changes])
+        if not is_loaded or now >= self._next_other_update_at:
+            self._next_other_update_at = now + _OTHER_UPDATE_SECONDS
+            for leader_id, batch in self._unsent_batches.items():
+                self._send_to_routers([leader_id], batch)
+            self._unsent_batches.clear()
+
+    def _send_to_routers(self, process_ids: list[ProcessId], changes: list[CacheChange]) -> None:
+        for peer in self._membership.list_peers():
+            if peer.is_alive and any(is_same_router(peer.info.process_id, other_id) for other_id in process_ids):
+                self._outbox.send(peer.info.process_id, UpdateCacheIndex(changes))
