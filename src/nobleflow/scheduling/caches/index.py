@@ -63,6 +63,8 @@ class CacheIndex:
         """By wallet and key, the oldest first. Placement must not reveal another wallet's prompt."""
         self._reuse_ratios = ReuseRatio(0.4), ReuseRatio(0.7)
         """Of first turns, and of later ones."""
+        self.later_turn_share = 0.0
+        """Of the recent new streams on workers with a cache, those that continued a known prompt."""
         self._unsent_changes: list[tuple[ProcessId, CacheChange]] = []
         """With the leader of each entry's stream."""
         self._unsent_batches: dict[ProcessId, list[CacheChange]] = {}
@@ -96,6 +98,7 @@ class CacheIndex:
             return None
         previous = next(filter(None, (self._holders.get((wallet_id, key)) for key in reversed(keys))), None)
         if is_new_turn:
+            self.later_turn_share += ((previous is not None) - self.later_turn_share) / _REUSE_WINDOW_TURNS
             self._reuse_ratios[previous is not None].record_turn()
             if previous:
                 self._reuse_ratios[previous.is_later_turn].record_continuation()
