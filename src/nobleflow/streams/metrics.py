@@ -55,6 +55,9 @@ class StreamMetrics(Struct):
     """The time from a stream's acceptance to its first token."""
     denial_counts: dict[str, int] = {}
     """Requests that found no slot, by model."""
+    prompt_token_count: int = 0
+    cached_prompt_token_count: int = 0
+    """Both are of the ended streams."""
 
     def count_accepted_stream(self) -> None:
         self.accepted_stream_count += 1
@@ -68,6 +71,8 @@ class StreamMetrics(Struct):
     def record_end(self, state: "StreamState") -> None:
         assert state.end is not None
         increment_count(self.end_counts, state.end.reason)
+        self.prompt_token_count += state.prompt_token_count
+        self.cached_prompt_token_count += state.cached_token_count
         if (seconds := measure_first_token(state.token_log.row, state.accepted_at)) is not None:
             self.first_token.record_value(seconds)
             if state.end.reason in ("stop", "length"):

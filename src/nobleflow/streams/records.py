@@ -57,6 +57,8 @@ class Assign(StreamRecord, tag=4):
     assigned_at: float
     credential_id: str | None = None
     secret_id: str = ""
+    cached_token_count: int = 0
+    """Of the prompt, as the worker claims."""
 
 
 class Unread(StreamRecord, tag=11):

@@ -77,6 +77,7 @@ class StreamState:
         "_unread_at",
         "accepted_at",
         "assignments",
+        "cached_token_count",
         "end",
         "epoch",
         "epoch_known_at",
@@ -114,6 +115,8 @@ class StreamState:
         self.epoch_known_at = 0.0
         """When this process applied the last ASSIGN or a snapshot with it, on its monotonic clock. Not replicated."""
         self.prompt_token_count = 0
+        self.cached_token_count = 0
+        """Of the worker that started the answer."""
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
         self.is_payee_revoked = False
@@ -185,6 +188,8 @@ class StreamState:
             assert record.epoch == self.epoch + 1, f"receipt={self.opening.receipt}: {record} follows {self.epoch=}"
             self.epoch = log.epoch = record.epoch
             self.prompt_token_count = record.prompt_token_count
+            if not log.token_count:
+                self.cached_token_count = record.cached_token_count
             self.assignments.append(
                 Assignment(
                     record.epoch,

@@ -123,6 +123,16 @@ METRIC_DEFINITIONS = (
     ),
     Definition("stream_tokens_total", "Delivered tokens.", lambda status: status.streams.delivered_token_count),
     Definition(
+        "stream_prompt_tokens_total",
+        "Prompt tokens of ended streams.",
+        lambda status: status.streams.prompt_token_count,
+    ),
+    Definition(
+        "stream_cached_prompt_tokens_total",
+        "Those that came from a worker's cache.",
+        lambda status: status.streams.cached_prompt_token_count,
+    ),
+    Definition(
         "stream_handoffs_total", "Replaced workers.", lambda status: status.streams.handoff_counts, label="cause"
     ),
     Definition(

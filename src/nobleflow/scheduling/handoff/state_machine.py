@@ -67,6 +67,7 @@ class StartEpoch(NamedTuple):
     decodes_since: float
     credential_id: str | None
     secret_id: str
+    cached_token_count: int
 
 
 class EndStream(NamedTuple):
@@ -542,6 +543,7 @@ class Handoff:
             successor.decodes_since or now,
             successor.credential_id,
             successor.secret_id,
+            successor.report.cached_token_count,
         )
 
     def _is_slot_lent(self) -> bool:

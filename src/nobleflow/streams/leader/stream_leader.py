@@ -584,14 +584,24 @@ class StreamLeader:
         match effect:
             case None:
                 pass
-            case StartEpoch(worker_id, prompt_token_count, cause, decodes_since, credential_id, secret_id):
+            case StartEpoch(
+                worker_id, prompt_token_count, cause, decodes_since, credential_id, secret_id, cached_count
+            ):
                 epoch, unix_time = (
                     self._writer.start_epoch(prompt_token_count, decodes_since, cause),
                     self._context.clock.time(),
                 )
                 self._reported_epoch = epoch
                 record = Assign(
-                    self._stream_index, epoch, worker_id, prompt_token_count, cause, unix_time, credential_id, secret_id
+                    self._stream_index,
+                    epoch,
+                    worker_id,
+                    prompt_token_count,
+                    cause,
+                    unix_time,
+                    credential_id,
+                    secret_id,
+                    cached_count,
                 )
                 self._segment.append_record(record)
                 if epoch > 1:
