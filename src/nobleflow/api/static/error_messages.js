@@ -27,6 +27,7 @@ export async function describeRefusal(client, request, error) {
   if (error.code === "unauthorized") return { message: WRONG_KEY };
   if (error.code === "insufficient_balance") return describeBalance(client, request);
   if (error.code === "concurrency_limit") return { message: "The wallet has too many open answers. Send again when one has ended." };
+  if (error.code === "rate_limit_exceeded") return { message: "The API key has reached its limit for this minute. Send again later." };
   if (error.code === "content_policy_violation") {
     return { message: "The conversation breaks the service's content policy, and nothing was charged. Change the prompt, or start a new chat." };
   }
