@@ -31,12 +31,14 @@ from nobleflow.dataplane.kernels import (
     compile_kernel,
     copy_items,
 )
+from nobleflow.dataplane.kernels.results import copy_to_bytearray, copy_to_bytes
 from nobleflow.dataplane.liveness import WorkerRow
+from nobleflow.dataplane.message_queue import view_messages
 from nobleflow.dataplane.tables import Int32, TableRow, define_row, find_row, prefetch_row
 from nobleflow.protocol.worker import REPORT_TAG
 
 READ_BYTES = 32 << 10
-MAX_READ_COUNT = 256
+MAX_READ_COUNT = 512
 """The most connections in one call of `read_connections`."""
 INPUT_BUFFER_BYTES = MAX_READ_COUNT * READ_BYTES
 PLAINTEXT_BUFFER_BYTES = 2 * INPUT_BUFFER_BYTES + MAX_READ_COUNT * MAX_RECORD_BYTES
@@ -49,7 +51,7 @@ _MIN_REPORT_FRAME_BYTES = 2 + MASK_BYTES + 4
 
 
 class SocketEvent(IntEnum):
-    """A row of events has this kind, the connection's handle, and a start and an end in the accompanying bytes."""
+    """Within a kernel, a row of events has this kind, the connection's handle, and a start and an end in a buffer."""
 
     DATA = 0
     UNSENT = 1
@@ -57,6 +59,10 @@ class SocketEvent(IntEnum):
     MORE_INPUT = 2
     ENDED = 3
     """In place of the start it has an errno, or 0 after a FIN."""
+
+
+Events = list[tuple[int, int, int, bytes]]
+"""The kind, the connection's handle, the errno of `ENDED`, and the bytes of `DATA` or `UNSENT`."""
 
 
 @define_row
@@ -79,6 +85,22 @@ def _append_event(events: Integers, count: int, kind: int, handle: int, start: i
     return count + 1
 
 
+@compile_allocating_helper
+def _list_events(events: Integers, data: Bytes) -> Events:
+    return [(int(event[0]), int(event[1]), int(event[2]), copy_to_bytes(data[event[2] : event[3]])) for event in events]
+
+
+@compile_helper
+def _send_output(row: ConnectionRow, output: Bytes, start: int, end: int, events: Integers, count: int) -> int:
+    """Send `output[start:end]`, and append an event for an error or for the rest. Return the new `count`."""
+    result = 0 if row.has_unsent_bytes or start == end else send_bytes(row.fd, output[start:end])
+    if result < 0 and result != -EAGAIN:
+        return _append_event(events, count, SocketEvent.ENDED.value, row.handle, -result, 0)
+    if start + max(result, 0) < end:
+        return _append_event(events, count, SocketEvent.UNSENT.value, row.handle, start + max(result, 0), end)
+    return count
+
+
 @compile_kernel
 def poll_connections(
     epoll_fd: int,
@@ -87,14 +109,19 @@ def poll_connections(
     causes: Sequence[SenderRow],
     workers: Sequence[WorkerRow],
     now: float,
-) -> tuple[Integers, Integers, int]:
+) -> tuple[bytearray, list[tuple[int, int]], int]:
     """Return the handles of the readable workers that are within their share, and the others' handles and masks.
 
     The former omit each of `workers` whose read is postponed. The last result counts all ready sockets.
     """
     ready_count = poll_events(epoll_fd, ready)
-    handles, others = np.empty(ready_count, np.int64), np.empty((ready_count, 2), np.int64)
-    handle_count = other_count = 0
+    handles, handle_count, others = np.empty(ready_count, np.int64), 0, []
+    for index in range(ready_count):
+        prefetch_row(rows, ready[index].handle)
+    for index in range(ready_count):
+        row = find_row(rows, ready[index].handle)
+        prefetch_row(causes, row.cause_handle)
+        prefetch_row(workers, row.worker_handle)
     for index in range(ready_count):
         event = ready[index]
         row = find_row(rows, event.handle)
@@ -102,8 +129,8 @@ def poll_connections(
             if now >= find_row(workers, row.worker_handle).next_read_at:
                 handles[handle_count], handle_count = row.handle, handle_count + 1
         else:
-            others[other_count, 0], others[other_count, 1], other_count = event.handle, event.mask, other_count + 1
-    return handles[:handle_count], others[:other_count], ready_count
+            others.append((int(event.handle), int(event.mask)))
+    return copy_to_bytearray(handles[:handle_count]), others, ready_count
 
 
 @compile_helper
@@ -116,12 +143,14 @@ def _find_report(data: Bytes, start: int, end: int) -> tuple[int, int]:
 
 
 @compile_allocating_helper
-def _extract_reports(events: Integers, data: Bytes, rows: Sequence[ConnectionRow]) -> tuple[Integers, Integers, Bytes]:
-    """Return the remaining events, a row with the reports' worker handles and one with their sizes, and the reports."""
+def _extract_reports(
+    events: Integers, data: Bytes, rows: Sequence[ConnectionRow]
+) -> tuple[Events, bytearray, bytearray]:
+    """Return the remaining events, and the reports as the arguments of `MessageQueue.add_messages`."""
     total_size = 0
     for index in range(len(events)):
         total_size = max(total_size, events[index, 3])
-    reports, payloads = np.empty((2, total_size // _MIN_REPORT_FRAME_BYTES), np.int64), np.empty(total_size, np.uint8)
+    headers, payloads = np.empty((total_size // _MIN_REPORT_FRAME_BYTES, 2), np.int64), np.empty(total_size, np.uint8)
     event_count = report_count = position = 0
     for index in range(len(events)):
         kind, handle, start, end = events[index, 0], events[index, 1], events[index, 2], events[index, 3]
@@ -131,16 +160,17 @@ def _extract_reports(events: Integers, data: Bytes, rows: Sequence[ConnectionRow
             if not size:
                 break
             unmask_payload(data, payload_start, size, payloads, position)
-            reports[0, report_count], reports[1, report_count] = worker_handle, size
+            headers[report_count, 0], headers[report_count, 1] = worker_handle, size
             report_count, position, start = report_count + 1, position + size, payload_start + size
         if kind != SocketEvent.DATA.value or start < end:
             event_count = _append_event(events, event_count, kind, handle, start, end)
-    return events[:event_count], reports[:, :report_count], payloads[:position]
+    remaining_events = _list_events(events[:event_count], data)
+    return remaining_events, copy_to_bytearray(headers[:report_count]), copy_to_bytearray(payloads[:position])
 
 
 @compile_kernel
 def read_connections(
-    handles: Integers,
+    handle_bytes: bytearray,
     rows: Sequence[ConnectionRow],
     causes: Sequence[SenderRow],
     workers: Sequence[WorkerRow],
@@ -152,11 +182,12 @@ def read_connections(
     seconds_per_byte: float,
     now: float,
     unix_time: float,
-) -> tuple[Integers, Integers, Bytes]:
-    """Receive once from each connection. Return the result of `_extract_reports`; the events refer to `output`.
+) -> tuple[Events, bytearray, bytearray]:
+    """Receive once from each connection, and send its TLS session's answer. Return the result of `_extract_reports`.
 
     It also sets `arrived_at` in `workers`.
     """
+    handles = np.frombuffer(handle_bytes, np.int64)
     results, start = np.full(len(handles), -EAGAIN, np.int64), 0
     for index in range(len(handles)):
         row = find_row(rows, handles[index])
@@ -186,8 +217,7 @@ def read_connections(
         else:
             data_size = copy_items(output, end, input_buffer, start, start + size) - end
         data_start, data_end, start, end = end, end + data_size, start + size, end + data_size + answer_size
-        if answer_size:
-            count = _append_event(events, count, SocketEvent.UNSENT.value, row.handle, data_end, end)
+        count = _send_output(row, output, data_end, end, events, count)
         if data_size:
             count = _append_event(events, count, SocketEvent.DATA.value, row.handle, data_start, data_end)
         if error:
@@ -199,9 +229,10 @@ def read_connections(
 
 @compile_allocating_helper
 def _join_messages(
-    handles: Integers, sizes: Integers, data: Bytes, rows: Sequence[ConnectionRow]
+    headers: bytearray, messages: bytearray, rows: Sequence[ConnectionRow]
 ) -> tuple[Integers, Integers, Bytes]:
     """Return one message for each open connection: the handles, the ends and the bytes."""
+    handles, sizes, data = view_messages(headers, messages)
     joined_handles, ends = np.empty(len(handles), np.int64), np.zeros(len(handles), np.int64)
     for handle in handles:
         prefetch_row(rows, handle)
@@ -224,11 +255,9 @@ def _join_messages(
 
 
 @compile_kernel
-def write_messages(
-    message_handles: Integers, sizes: Integers, messages: Bytes, rows: Sequence[ConnectionRow], output_bio: int
-) -> tuple[Integers, Bytes]:
-    """Send each connection's messages in one call. Return the events, and the bytes to which they refer."""
-    handles, ends, data = _join_messages(message_handles, sizes, messages, rows)
+def write_messages(headers: bytearray, messages: bytearray, rows: Sequence[ConnectionRow], output_bio: int) -> Events:
+    """Send each connection's messages in one call. The first two arguments are those of a `MessageQueue`."""
+    handles, ends, data = _join_messages(headers, messages, rows)
     # Beside its last record, a connection may get a KeyUpdate and an alert.
     max_record_count = len(data) // 512 + 3 * len(handles) + 1  # A client can limit records to 512 bytes.
     output = np.empty(len(data) + max_record_count * _MAX_RECORD_OVERHEAD_BYTES, np.uint8)
@@ -246,10 +275,8 @@ def write_messages(
     for index in range(len(handles)):
         row, result = find_row(rows, handles[index]), results[index]
         start, end = end, end + max(result, 0)
-        if result > 0:
-            result = 0 if row.has_unsent_bytes else send_bytes(row.fd, output[start:end])
-        if result < 0 and result != -EAGAIN:
+        if result < 0:
             count = _append_event(events, count, SocketEvent.ENDED.value, row.handle, -result, 0)
-        elif start + max(result, 0) < end:
-            count = _append_event(events, count, SocketEvent.UNSENT.value, row.handle, start + max(result, 0), end)
-    return events[:count], output
+        else:
+            count = _send_output(row, output, start, end, events, count)
+    return _list_events(events[:count], output)

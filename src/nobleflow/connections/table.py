@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
+from struct import Struct
 from typing import Protocol
 
 import numpy as np
@@ -28,11 +29,10 @@ from nobleflow.connections.foreign_calls import (
     free_bio,
     update_epoll,
 )
-from nobleflow.connections.loops import ConnectionRow, SocketEvent
+from nobleflow.connections.loops import ConnectionRow, Events, SocketEvent
 from nobleflow.connections.read_queue import ReadQueue
 from nobleflow.connections.siblings import SiblingExchange
 from nobleflow.connections.tls_context import TlsContext
-from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
@@ -47,6 +47,7 @@ EVICTION_SHARE = 0.02
 _LISTEN_BACKLOG = 4096
 _MAX_READY_COUNT = 4096
 _LISTENER_HANDLE = 0
+_HANDLE = Struct("q")
 _ACCEPT_SECONDS = 50e-6
 _NEW_CONNECTION_READ_COUNT = 3
 """Two for a TLS handshake, and one for the request head."""
@@ -59,7 +60,8 @@ logger = logging.getLogger(__name__)
 
 
 class WorkerInput(Protocol):
-    def receive_reports(self, worker_handles: Integers, sizes: Integers, data: Bytes) -> None: ...
+    def receive_reports(self, headers: bytearray, data: bytearray) -> None:
+        """The arguments are those of `MessageQueue.add_messages`."""
 
     def parse_reports(self) -> None:
         """Do the work of the received reports now, so that it can be measured."""
@@ -103,7 +105,6 @@ class ConnectionTable:
         self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
         self._ready_events = view_rows(EpollEvent, bytearray(_MAX_READY_COUNT * EpollEvent.dtype.itemsize))
         self._received_messages = view_rows(ReceivedMessage, bytearray(ReceivedMessage.dtype.itemsize))
-        self._single_handle = np.zeros(1, np.int64)
         self._bios = create_bio(), create_bio()
         self._input_buffer = np.frombuffer(reserve_memory(loops.INPUT_BUFFER_BYTES), np.uint8)
         self._plaintext_buffer = np.frombuffer(reserve_memory(loops.PLAINTEXT_BUFFER_BYTES), np.uint8)
@@ -220,13 +221,12 @@ class ConnectionTable:
         has_backlog = accepted_count >= MAX_ACCEPTS_PER_POLL or ready_count == _MAX_READY_COUNT
         if has_backlog and epoll_fd == self.batch_epoll_fd:
             self.set_deferred(False)
-        for start in range(0, len(handles), loops.MAX_READ_COUNT):
-            events = self._read_sockets(
-                handles[start : start + loops.MAX_READ_COUNT], loops.REPORT_SECONDS_PER_BYTE, workers
-            )
+        chunk_bytes = loops.MAX_READ_COUNT * _HANDLE.size
+        for start in range(0, len(handles), chunk_bytes):
+            events = self._read_sockets(handles[start : start + chunk_bytes], loops.REPORT_SECONDS_PER_BYTE, workers)
             for event in events:
                 start_cpu_seconds = time.thread_time()
-                if connection := self._handle_event(self._plaintext_buffer, *event):
+                if connection := self._handle_event(*event):
                     self._charge_connection(connection, time.thread_time() - start_cpu_seconds)
         waiting_connections = []
         for handle, mask in others.items():
@@ -243,40 +243,40 @@ class ConnectionTable:
 
     def _find_ready_connections(
         self, epoll_fd: int, workers: Sequence[WorkerRow]
-    ) -> tuple[Integers, dict[int, int], int]:
+    ) -> tuple[bytearray, dict[int, int], int]:
         tables = self.rows.rows, self.causes.table.rows, workers
         handles, others, ready_count = loops.poll_connections(epoll_fd, self._ready_events, *tables, time.monotonic())
-        return handles, dict(others.tolist()), ready_count
+        return handles, dict(others), ready_count
 
     def _read_sockets(
-        self, handles: Integers, seconds_per_byte: float, workers: Sequence[WorkerRow] = _NO_WORKERS
-    ) -> list[list[int]]:
+        self, handles: bytearray, seconds_per_byte: float, workers: Sequence[WorkerRow] = _NO_WORKERS
+    ) -> Events:
         """Pass the reports on, and return the events."""
         tables = self.rows.rows, self.causes.table.rows, workers, self._received_messages
         buffers = self._input_buffer, self._plaintext_buffer
-        events, reports, data = loops.read_connections(
+        events, headers, data = loops.read_connections(
             handles, *tables, *self._bios, *buffers, seconds_per_byte, time.monotonic(), time.time()
         )
-        if self._worker_input is not None and len(data):
-            self._worker_input.receive_reports(reports[0], reports[1], data)
-        event_rows: list[list[int]] = events.tolist()
-        return event_rows
+        if self._worker_input is not None and data:
+            self._worker_input.receive_reports(headers, data)
+        return events
 
-    def _handle_event(self, data: Bytes, kind: int, handle: int, start: int, end: int) -> Connection | None:
+    def _handle_event(self, kind: int, handle: int, error_number: int, data: bytes) -> Connection | None:
         connection = self.rows.find_owner(handle)
         if connection is None or connection.protocol is None:
             return None
         try:
-            if kind == SocketEvent.UNSENT:
-                connection.send_unsent_bytes(data[start:end].tobytes())
+            if kind == SocketEvent.DATA:
+                if not connection.is_closing():
+                    if data:
+                        connection.earliest_data_time = connection.earliest_input_time
+                    connection.protocol.data_received(data)
             elif kind == SocketEvent.ENDED:
-                connection.end_input(start)
-            elif kind == SocketEvent.MORE_INPUT:
+                connection.end_input(error_number)
+            elif kind == SocketEvent.UNSENT:
+                connection.send_unsent_bytes(data)
+            else:
                 self._queue_connection(connection)
-            elif not connection.is_closing():
-                if start < end:
-                    connection.earliest_data_time = connection.earliest_input_time
-                connection.protocol.data_received(data[start:end].tobytes())
         except Exception as error:
             context = {"message": "protocol failed", "exception": error, "protocol": connection.protocol}
             self._loop.call_exception_handler(context)
@@ -337,7 +337,7 @@ class ConnectionTable:
         self._queued_new_connections.discard(connection)
         if connection.has_buffered_input:
             connection.has_buffered_input = False
-            self._handle_event(self._plaintext_buffer, SocketEvent.DATA, connection.handle, 0, 0)
+            self._handle_event(SocketEvent.DATA, connection.handle, 0, b"")
             return
         if not connection.is_reading():
             return
@@ -346,11 +346,11 @@ class ConnectionTable:
                 connection.abort()  # The client has stopped waiting.
                 return
             connection.row.session = create_session(self.tls_context.pointer, *self._bios)
-        self._single_handle[0] = connection.handle
+        handles = bytearray(_HANDLE.pack(connection.handle))
         # With the second read, a request's handler knows from its start that the client may have left.
         for _ in range(1 + connection.has_received_fin):
-            for event in self._read_sockets(self._single_handle, 0.0) if connection.is_reading() else ():
-                self._handle_event(self._plaintext_buffer, *event)
+            for event in self._read_sockets(handles, 0.0) if connection.is_reading() else ():
+                self._handle_event(*event)
         if self._worker_input is not None and is_over_share(connection.cause, time.monotonic()):
             self._worker_input.parse_reports()
 
@@ -442,9 +442,8 @@ class ConnectionTable:
         """A connection that ends during this call may have new messages, so it waits for the next one."""
         ending_connections, self._ending_connections = self._ending_connections, {}
         if self.write_queue:
-            events, output = loops.write_messages(*self.write_queue.take_messages(), self.rows.rows, self._bios[1])
-            for event in events.tolist():
-                self._handle_event(output, *event)
+            for event in loops.write_messages(*self.write_queue.take_messages(), self.rows.rows, self._bios[1]):
+                self._handle_event(*event)
         for connection in ending_connections:
             connection.finish_output()
             if connection.protocol is None:

@@ -1,5 +1,7 @@
 """The framing of RFC 6455, section 5.2, on the server's side."""
 
+import numpy as np
+
 from nobleflow.dataplane.kernels import Bytes, compile_helper, compile_kernel, get_item
 from nobleflow.protocol.worker import MAX_WORKER_FRAME_BYTES
 
@@ -47,8 +49,9 @@ def unmask_payload(data: Bytes, start: int, size: int, output: Bytes, position: 
 
 
 @compile_kernel
-def unmask_first_frame(data: Bytes) -> tuple[int, int]:
+def unmask_first_frame(frames: bytearray) -> tuple[int, int]:
     """Like `find_payload`, and unmask the payload in place."""
+    data = np.frombuffer(frames, np.uint8)
     start, size = find_payload(data, 0, len(data))
     unmask_payload(data, start, size, data, start)
     return start, size

@@ -1,23 +1,15 @@
 """What the stages pass to each other, in one process or between two: the runs of many streams, as columns."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from itertools import accumulate
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
-from nobleflow.dataplane.kernels import (
-    Bytes,
-    Integers,
-    Words,
-    compile_allocating_helper,
-    compile_helper,
-    compile_kernel,
-    copy_items,
-)
-from nobleflow.dataplane.tables import Int32, Row, define_row, view_rows
+from nobleflow.dataplane.kernels import Integers, Words, compile_allocating_helper, compile_helper, copy_items
+from nobleflow.dataplane.kernels.results import copy_to_bytearray
+from nobleflow.dataplane.tables import Int32, Row, define_row
 
 
 @define_row
@@ -52,7 +44,7 @@ class RunBatch(Struct, array_like=True, gc=False):
     """The ids of all runs in order, as little-endian uint32."""
 
     def view_arrays(self) -> tuple[Sequence[Run], Words]:
-        return view_rows(Run, self.runs), np.frombuffer(self.token_ids, np.uint32)
+        return view_runs(self.runs), np.frombuffer(self.token_ids, np.uint32)
 
 
 class TextBatch(RunBatch):
@@ -73,17 +65,14 @@ def build_text_batch(target: int, offset: int, token_ids: Sequence[int], texts: 
     return TextBatch(batch.runs, batch.token_ids, bytearray(text_ends), bytearray().join(encoded_texts))
 
 
-def split_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> Iterator[tuple[int, RunBatch]]:
-    """Yield one batch for each distinct value in `groups`, which has one item per run."""
-    group_ends, sorted_runs, sorted_ids = _sort_runs(groups, runs, token_ids)
-    run_view, id_view, run_start, id_start = sorted_runs.data, sorted_ids.data, 0, 0
-    for group, run_end, id_end in group_ends.tolist():
-        yield group, RunBatch(bytearray(run_view[run_start:run_end]), bytearray(id_view[id_start:id_end]))
-        run_start, id_start = run_end, id_end
+@compile_allocating_helper
+def view_runs(runs: bytearray) -> Any:
+    return np.frombuffer(runs, RUN_DTYPE)
 
 
+@compile_allocating_helper
 def list_events(events: Sequence[Event]) -> list[tuple[int, int, int]]:
-    return cast("list[tuple[int, int, int]]", cast("NDArray[Any]", events).tolist())
+    return [(int(event.kind), int(event.handle), int(event.value)) for event in events]
 
 
 @compile_allocating_helper
@@ -121,19 +110,16 @@ def list_distinct_values(values: Integers) -> Integers:
     return distinct_values[:count]
 
 
-@compile_kernel
-def _sort_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> tuple[Integers, Bytes, Words]:
-    """Return a row for each group, with its value and its ends in the other two arrays, which are runs and ids."""
-    distinct_groups = list_distinct_values(groups)
-    group_ends = np.empty((len(distinct_groups), 3), np.int64)
-    sorted_runs, sorted_ids = create_runs(len(runs)), np.empty(len(token_ids), np.uint32)
-    run_count = id_count = 0
-    for row, group in enumerate(distinct_groups):
-        end = 0
+@compile_allocating_helper
+def split_runs(groups: Integers, runs: Sequence[Run], token_ids: Words) -> list[tuple[int, bytearray, bytearray]]:
+    """Return each distinct value in `groups`, which has one item per run, with the fields of its RunBatch."""
+    group_runs, group_ids, batches = create_runs(len(runs)), np.empty(len(token_ids), np.uint32), []
+    for group in list_distinct_values(groups):
+        run_count = id_count = end = 0
         for index in range(len(runs)):
             start, end = end, end + int(runs[index].token_count)
             if groups[index] == group:
-                sorted_runs[run_count] = runs[index]
-                run_count, id_count = run_count + 1, copy_items(sorted_ids, id_count, token_ids, start, end)
-        group_ends[row, 0], group_ends[row, 1], group_ends[row, 2] = group, run_count * RUN_BYTES, id_count
-    return group_ends, sorted_runs.view(np.uint8), sorted_ids
+                group_runs[run_count] = runs[index]
+                run_count, id_count = run_count + 1, copy_items(group_ids, id_count, token_ids, start, end)
+        batches.append((int(group), copy_to_bytearray(group_runs[:run_count]), copy_to_bytearray(group_ids[:id_count])))
+    return batches

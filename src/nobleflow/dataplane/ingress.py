@@ -1,9 +1,9 @@
 """Parses the reports of this process's workers, records their liveness, and addresses their runs to the leaders."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from enum import IntEnum
 from random import Random
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 import numpy as np
 
@@ -28,7 +28,7 @@ from nobleflow.dataplane.kernels import (
 )
 from nobleflow.dataplane.kernels.prefetching import prefetch_item
 from nobleflow.dataplane.liveness import WorkerRow, expect_report, expect_step, record_echo
-from nobleflow.dataplane.message_queue import MessageQueue
+from nobleflow.dataplane.message_queue import MessageQueue, view_messages
 from nobleflow.dataplane.prefills import JobRow, predict_chunk_seconds, record_prefill
 from nobleflow.dataplane.read_schedule import ReadSchedule
 from nobleflow.dataplane.tables import (
@@ -82,7 +82,7 @@ class Ingress(Generic[Worker, Job]):
         """By the handles of their workers. A report's size must be a multiple of 4."""
         self.read_interval_seconds = 0.0
         """How long a report may have waited in its socket."""
-        self._data = memoryview(b"")
+        self._data = bytearray()
 
     def add_job(self, job: Job, detached_row: JobRow, worker: WorkerRow) -> JobRow:
         detached_row.worker_index, detached_row.worker_handle = worker.handle & INDEX_MASK, -1
@@ -92,14 +92,13 @@ class Ingress(Generic[Worker, Job]):
         job.worker_handle = worker_handle
         self._job_indexes[worker_handle * MAX_WORKERS + job.worker_index] = job.handle & INDEX_MASK
 
-    def parse_reports(self, now: float) -> tuple[Iterator[tuple[ProcessId, RunBatch]], list[tuple[int, int, int]]]:
+    def parse_reports(self, now: float) -> tuple[list[tuple[ProcessId, RunBatch]], list[tuple[int, int, int]]]:
         """Empty the queue. Return the runs by leader, and the events."""
-        handles, sizes, data = self.reports.take_messages()
-        self._data, words = data.data, data.view(np.uint32)
-        leader_ids, runs, token_ids, events = _parse_reports(
-            words, handles, sizes, self.workers.rows, self.jobs.rows, self._job_indexes, self.read_interval_seconds, now
+        headers, self._data = self.reports.take_messages()
+        batches, events = _parse_reports(
+            headers, self._data, self.workers.rows, self.jobs.rows, self._job_indexes, self.read_interval_seconds, now
         )
-        return split_runs(leader_ids, runs, token_ids), list_events(events)
+        return [(leader_id, RunBatch(runs, token_ids)) for leader_id, runs, token_ids in batches], events
 
     def read_item(self, position: int) -> tuple[int, int, list[int], bool]:
         """Return an item of the last reports: its epoch field, its offset, its ids and whether it finishes."""
@@ -197,16 +196,16 @@ def _prefetch_rows(
 
 @compile_kernel
 def _parse_reports(
-    words: Words,
-    handles: Integers,
-    sizes: Integers,
+    headers: bytearray,
+    data: bytearray,
     workers: Sequence[WorkerRow],
     jobs: Sequence[JobRow],
     job_indexes: Words,
     read_interval_seconds: float,
     now: float,
-) -> tuple[Integers, Any, Words, Any]:
+) -> tuple[list[tuple[int, bytearray, bytearray]], list[tuple[int, int, int]]]:
     """A job's consecutive items become one run, which is one record in the journal and one write to each reader."""
+    (handles, sizes, _), words = view_messages(headers, data), np.frombuffer(data, np.uint32)
     _prefetch_rows(words, handles, sizes, workers, jobs, job_indexes)
     max_item_count = len(words) // _ITEM_HEADER_WORDS
     leader_ids, runs = np.empty(max_item_count, np.int64), create_runs(max_item_count)
@@ -271,4 +270,4 @@ def _parse_reports(
                 events, event_count, IngressEvent.REPORTED.value, worker.handle, int(has_stepped)
             )
     token_ids = _gather_token_ids(words, runs[:run_count], items[:item_count])
-    return leader_ids[:run_count], runs[:run_count], token_ids, events[:event_count]
+    return split_runs(leader_ids[:run_count], runs[:run_count], token_ids), list_events(events[:event_count])

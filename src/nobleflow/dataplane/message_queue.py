@@ -1,41 +1,52 @@
 """Messages from or to many connections, in order and without an object for each."""
 
-from array import array
 from collections.abc import Callable
+from struct import Struct
 
 import numpy as np
 
-from nobleflow.dataplane.kernels import Bytes, Integers
+from nobleflow.dataplane.kernels import Bytes, Integers, compile_allocating_helper
+
+MESSAGE_HEADER = Struct("qq")
+"""The handle of a message's connection or worker, and its size."""
+_HANDLE = Struct("q")
 
 
 class MessageQueue:
     def __init__(self, request_flush: Callable[[], None] = lambda: None) -> None:
         self._request_flush = request_flush
-        self._handles, self._sizes, self._data = array("q"), array("q"), bytearray()
+        self._headers, self._data = bytearray(), bytearray()
 
     def __len__(self) -> int:
-        return len(self._handles)
+        return len(self._headers) // MESSAGE_HEADER.size
 
     def may_have_message(self, handle: int) -> bool:
-        """The search is over bytes, which creates no integers, so it can also match across two handles."""
-        return array("q", [handle]).tobytes() in self._handles.tobytes()
+        """The search is over bytes, which creates no integers, so it can also match across two fields."""
+        return _HANDLE.pack(handle) in self._headers
 
     def add_message(self, handle: int, data: bytes) -> None:
-        if not self._handles:
+        if not self._headers:
             self._request_flush()
-        self._handles.append(handle)
-        self._sizes.append(len(data))
+        self._headers += MESSAGE_HEADER.pack(handle, len(data))
         self._data += data
 
-    def add_messages(self, handles: Integers, sizes: Integers, data: Bytes) -> None:
-        """The messages are consecutive parts of `data`."""
-        if not self._handles:
+    def add_messages(self, headers: bytearray, data: bytearray) -> None:
+        """Take ownership of both. The messages are consecutive parts of `data`."""
+        if self._headers:
+            self._headers += headers
+            self._data += data
+        else:
+            self._headers, self._data = headers, data
             self._request_flush()
-        self._handles.frombytes(handles.tobytes())
-        self._sizes.frombytes(sizes.tobytes())
-        self._data += data.data
 
-    def take_messages(self) -> tuple[Integers, Integers, Bytes]:
-        handles, sizes, data = self._handles, self._sizes, self._data
-        self._handles, self._sizes, self._data = array("q"), array("q"), bytearray()
-        return np.frombuffer(handles, np.int64), np.frombuffer(sizes, np.int64), np.frombuffer(data, np.uint8)
+    def take_messages(self) -> tuple[bytearray, bytearray]:
+        messages = self._headers, self._data
+        self._headers, self._data = bytearray(), bytearray()
+        return messages
+
+
+@compile_allocating_helper
+def view_messages(headers: bytearray, data: bytearray) -> tuple[Integers, Integers, Bytes]:
+    """Return the handles, the sizes and the bytes."""
+    fields = np.frombuffer(headers, np.int64)
+    return fields[::2], fields[1::2], np.frombuffer(data, np.uint8)

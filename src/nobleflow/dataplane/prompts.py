@@ -4,6 +4,7 @@ import numpy as np
 from msgspec import Raw
 
 from nobleflow.dataplane.kernels import Bytes, compile_helper, compile_kernel, get_item
+from nobleflow.dataplane.kernels.results import copy_to_bytes
 from nobleflow.protocol.generation import MAX_TOKEN_ID
 
 _MAX_HEADER_BYTES = 5
@@ -15,10 +16,10 @@ def pack_token_ids(json_value: Raw) -> tuple[Raw, int]:
 
     Raise ValueError unless it is an array of token ids.
     """
-    packed, token_count = _pack_token_ids(np.frombuffer(bytearray(json_value), np.uint8))
-    if not len(packed):
+    packed, token_count = _pack_token_ids(bytearray(json_value))
+    if not packed:
         raise ValueError(f"expected an array of integers from 0 to {MAX_TOKEN_ID}; the error is at index={token_count}")
-    return Raw(packed.data), token_count
+    return Raw(packed), token_count
 
 
 @compile_helper
@@ -42,26 +43,27 @@ def _write_token_id(output: Bytes, position: int, token_id: int) -> int:
 
 
 @compile_kernel
-def _pack_token_ids(text: Bytes) -> tuple[Bytes, int]:
+def _pack_token_ids(json_bytes: bytearray) -> tuple[bytes, int]:
     """Return the packed array and its length, or no bytes and the index of the first invalid item."""
+    text = np.frombuffer(json_bytes, np.uint8)
     output = np.empty(_MAX_HEADER_BYTES + len(text), np.uint8)
     if text[0] != _OPENING_BRACKET:
-        return output[:0], 0
+        return copy_to_bytes(output[:0]), 0
     end, token_count, token_id = _MAX_HEADER_BYTES, 0, -1
     for index in range(1, len(text)):
         byte = get_item(text, index)
         if _ZERO <= byte <= _NINE:
             token_id = 10 * max(token_id, 0) + byte - _ZERO
             if token_id > MAX_TOKEN_ID:
-                return output[:0], token_count
+                return copy_to_bytes(output[:0]), token_count
         elif byte in (_COMMA, _CLOSING_BRACKET):
             if token_id >= 0:
                 end, token_count, token_id = _write_token_id(output, end, token_id), token_count + 1, -1
         elif byte > _SPACE:
-            return output[:0], token_count
+            return copy_to_bytes(output[:0]), token_count
     tag, size_bytes = (
         (0xDD, 4) if token_count >= 1 << 16 else (0xDC, 2) if token_count >= 16 else (0x90 + token_count, 0)
     )
     start = _MAX_HEADER_BYTES - 1 - size_bytes
     _write_number(output, start, tag, token_count, size_bytes)
-    return output[start:end], token_count
+    return copy_to_bytes(output[start:end]), token_count

@@ -5,12 +5,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from random import Random
-from typing import Any
 
 import numpy as np
 
-from nobleflow.dataplane.batches import Run, TextBatch, append_event, create_events, list_events
-from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.batches import TextBatch, append_event, create_events, list_events, view_runs
+from nobleflow.dataplane.kernels import Bytes, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.kernels.results import copy_to_bytearray, copy_to_bytes
 from nobleflow.dataplane.message_queue import MessageQueue
 from nobleflow.dataplane.patterns import build_pattern_set, match_patterns
 from nobleflow.dataplane.tables import Arena, Int32, Table, TableRow, define_row, find_row, prefetch_row
@@ -116,19 +116,18 @@ class ReaderTable:
 
     def write_tokens(self, batch: TextBatch) -> None:
         """A reader skips the offsets that it has, so the batch is simply repeated for those that had to stop in it."""
-        runs, token_ids = batch.view_arrays()
-        text_ends, text = np.frombuffer(batch.text_ends, np.uint32), np.frombuffer(batch.text, np.uint8)
+        fields = batch.runs, batch.token_ids, batch.text_ends, batch.text
         while True:
-            data, messages, unqueued_messages, events = _render_runs(
-                runs, token_ids, text_ends, text, self.table.rows, self.arena.items, self.patterns.items
+            headers, data, unqueued_messages, events = _render_runs(
+                *fields, self.table.rows, self.arena.items, self.patterns.items
             )
-            if self.message_queue is not None and len(data):
-                self.message_queue.add_messages(messages[0], messages[1], data)
-            for handle, start, end in unqueued_messages.tolist():
+            if self.message_queue is not None and data:
+                self.message_queue.add_messages(headers, data)
+            for handle, message in unqueued_messages:
                 if write := self.write_functions.get(handle):
-                    write(data[start:end].tobytes())
+                    write(message)
             is_complete = True
-            for kind, handle, value in list_events(events):
+            for kind, handle, value in events:
                 if output := self.table.find_owner(handle):
                     output.handle_event(kind, value)
                     is_complete = is_complete and kind == _ReaderEvent.GAP
@@ -313,18 +312,20 @@ def _frame_chunk(output: Bytes, start: int, size: int) -> int:
 
 @compile_kernel
 def _render_runs(
-    runs: Sequence[Run],
-    token_ids: Words,
-    text_ends: Words,
-    text: Bytes,
+    run_bytes: bytearray,
+    token_id_bytes: bytearray,
+    text_end_bytes: bytearray,
+    text_bytes: bytearray,
     readers: Sequence[ReaderRow],
     arena: Bytes,
     patterns: Words,
-) -> tuple[Bytes, Integers, Integers, Any]:
-    """Return the messages' bytes, and a row with their connection handles above one with their sizes.
+) -> tuple[bytearray, bytearray, list[tuple[int, bytes]], list[tuple[int, int, int]]]:
+    """Return the arguments of `MessageQueue.add_messages`, and the events last.
 
-    Then return the reader's handle, the start and the end of each message that has no connection, and the events.
+    Between them are the messages that have no connection, each with its reader's handle.
     """
+    runs, token_ids = view_runs(run_bytes), np.frombuffer(token_id_bytes, np.uint32)
+    text_ends, text = np.frombuffer(text_end_bytes, np.uint32), np.frombuffer(text_bytes, np.uint8)
     for run in runs:
         prefetch_row(readers, run.target)
     max_size = MAX_ESCAPED_BYTES_PER_BYTE * len(text)
@@ -333,8 +334,8 @@ def _render_runs(
         max_size += (run.token_count + 1) * (reader.template_size + _MAX_FILLED_BYTES_PER_TOKEN)
         max_size += MAX_ESCAPED_BYTES_PER_BYTE * (reader.text_size - reader.sent_size)
     output, events = np.empty(max_size, np.uint8), create_events(len(runs))
-    messages, unqueued = np.empty((2, len(runs)), np.int64), np.empty((len(runs), 3), np.int64)
-    size = message_count = unqueued_count = event_count = end = 0
+    headers, unqueued_messages = np.empty((len(runs), 2), np.int64), []
+    size = message_count = event_count = end = 0
     for run in runs:
         reader = find_row(readers, run.target)
         start, end = end + int(reader.next_offset - run.offset), end + int(run.token_count)
@@ -354,12 +355,11 @@ def _render_runs(
         events_end = _render_tokens(output, events_start, reader, tokens, start, end, arena, patterns)
         if events_end > events_start:
             message_end = _frame_chunk(output, size, events_end) if reader.is_chunked else events_end
-            messages[0, message_count], messages[1, message_count] = reader.connection_handle, message_end - size
+            headers[message_count, 0], headers[message_count, 1] = reader.connection_handle, message_end - size
             if not reader.connection_handle:
-                unqueued[unqueued_count, 0] = reader.handle
-                unqueued[unqueued_count, 1], unqueued[unqueued_count, 2] = size, message_end
-                unqueued_count += 1
+                unqueued_messages.append((int(reader.handle), copy_to_bytes(output[size:message_end])))
             size, message_count, reader.has_written = message_end, message_count + 1, True
         if not reader.is_receiving:
             event_count = append_event(events, event_count, _ReaderEvent.INTERCEPTED.value, reader.handle, 0)
-    return output[:size], messages[:, :message_count], unqueued[:unqueued_count], events[:event_count]
+    header_bytes, data = copy_to_bytearray(headers[:message_count]), copy_to_bytearray(output[:size])
+    return header_bytes, data, unqueued_messages, list_events(events[:event_count])

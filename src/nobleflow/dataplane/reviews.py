@@ -2,11 +2,10 @@
 
 from collections.abc import Sequence
 from enum import IntEnum
-from typing import Any
 
 import numpy as np
 
-from nobleflow.dataplane.batches import append_event, create_events
+from nobleflow.dataplane.batches import append_event, create_events, list_events
 from nobleflow.dataplane.kernels import compile_helper, compile_kernel
 from nobleflow.dataplane.liveness import WorkerRow, compute_ping_sequence
 from nobleflow.dataplane.prefills import JobRow
@@ -49,7 +48,9 @@ def _is_review_due(worker: WorkerRow, read_at: float) -> bool:
 
 
 @compile_kernel
-def check_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at: float, now: float) -> Any:
+def check_workers(
+    workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at: float, now: float
+) -> list[tuple[int, int, int]]:
     """Return the events. Every frame that arrived before `read_at` has been parsed, unless its read was postponed."""
     token_counts = np.full(len(workers), -1, np.int64)
     for job in jobs:
@@ -79,4 +80,4 @@ def check_workers(workers: Sequence[WorkerRow], jobs: Sequence[JobRow], read_at:
         if worker.needs_review or worker.is_silent or step_seconds > MIN_SLOW_STEP_SECONDS:
             microseconds = NO_SAMPLE if step_seconds < 0 else int(step_seconds * 1e6)
             event_count = append_event(events, event_count, ReviewEvent.REVIEW.value, worker.handle, microseconds)
-    return events[:event_count]
+    return list_events(events[:event_count])

@@ -1,17 +1,27 @@
 """Every member's copy of the committed tokens of unsettled streams, and their delivery to subscribed readers."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from random import Random
 from typing import Any
 
 import numpy as np
 
-from nobleflow.dataplane.batches import RUN_BYTES, Run, RunBatch, TextBatch, create_runs, list_distinct_values, set_run
+from nobleflow.dataplane.batches import (
+    RUN_BYTES,
+    Run,
+    RunBatch,
+    TextBatch,
+    create_runs,
+    list_distinct_values,
+    set_run,
+    view_runs,
+)
 from nobleflow.dataplane.decoding import MAX_PENDING_BYTES, VocabularyTable, decode_entry, get_entry_size
 from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
 from nobleflow.dataplane.kernels.prefetching import prefetch_item
-from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Row, Table, TableRow, define_row, view_rows
+from nobleflow.dataplane.kernels.results import copy_to_bytearray
+from nobleflow.dataplane.tables import INDEX_MASK, Arena, Int32, Row, Table, TableRow, define_row
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.vocabulary import Vocabulary
 
@@ -109,8 +119,7 @@ class TokenStore:
 
     def append_runs(self, batch: RunBatch, log_indexes: Integers, unix_time: float = 0.0) -> None:
         """`log_indexes` has the row of each stream index. A run that does not continue its log is a leader's defect."""
-        runs, token_ids = batch.view_arrays()
-        index, logs = 0, self._logs.rows
+        runs, token_ids, index, logs = batch.runs, batch.token_ids, 0, self._logs.rows
         while (index := _append_runs(runs, token_ids, index, log_indexes, logs, self._arena.items, unix_time)) >= 0:
             run = Run.from_buffer(batch.runs, index * RUN_BYTES)
             log = self._logs.get_row(int(log_indexes[run.target]))
@@ -141,9 +150,9 @@ class TokenStore:
         log.first_subscription_index = 0
         return subscriptions
 
-    def list_deliveries(self, batch: RunBatch, log_indexes: Integers) -> Iterator[tuple[ProcessId, TextBatch]]:
-        """Yield the text of the runs that were just appended, for each process that has subscribed readers."""
-        spans = _list_spans(view_rows(Run, batch.runs), log_indexes, self._logs.rows, self._subscriptions.rows)
+    def list_deliveries(self, batch: RunBatch, log_indexes: Integers) -> list[tuple[ProcessId, TextBatch]]:
+        """Return the text of the runs that were just appended, for each process that has subscribed readers."""
+        spans = _list_spans(batch.runs, log_indexes, self._logs.rows, self._subscriptions.rows)
         return self._decode_spans(spans, self._arena.items)
 
     def read_text(
@@ -152,18 +161,12 @@ class TokenStore:
         """Return the text of a part of any stream's `token_ids`."""
         first_entry = self._vocabularies.get_first_entry(vocabulary)
         span = Span(0, reader_handle, 0, offsets.start, len(offsets), first_entry, first_decoded_offset)
-        [(_, batch)] = self._decode_spans(view_rows(Span, bytearray(span)), token_ids)
+        [(_, batch)] = self._decode_spans(bytearray(span), token_ids)
         return batch
 
-    def _decode_spans(self, spans: Sequence[Span], token_ids: Words) -> Iterator[tuple[ProcessId, TextBatch]]:
-        table = self._vocabularies
-        batch_ends, runs, ids, text_ends, text = _decode_spans(spans, token_ids, table.boundaries, table.data)
-        run_start = token_start = text_start = 0
-        for process_id, run_end, token_end, text_end in batch_ends.tolist():
-            tokens = slice(token_start, token_end)
-            columns = runs.data[run_start:run_end], ids.data[tokens], text_ends.data[tokens]
-            yield process_id, TextBatch(*map(bytearray, (*columns, text.data[text_start:text_end])))
-            run_start, token_start, text_start = run_end, token_end, text_end
+    def _decode_spans(self, spans: bytearray, token_ids: Words) -> list[tuple[ProcessId, TextBatch]]:
+        batches = _decode_spans(spans, token_ids, self._vocabularies.boundaries, self._vocabularies.data)
+        return [(process_id, TextBatch(*fields)) for process_id, fields in batches]
 
 
 @compile_helper
@@ -176,8 +179,8 @@ def end_wait(log: LogRow, unix_time: float) -> None:
 
 @compile_kernel
 def _append_runs(
-    runs: Sequence[Run],
-    token_ids: Words,
+    run_bytes: bytearray,
+    token_id_bytes: bytearray,
     first_index: int,
     log_indexes: Integers,
     logs: Sequence[LogRow],
@@ -185,6 +188,7 @@ def _append_runs(
     unix_time: float,
 ) -> int:
     """Append `runs[first_index:]`. Return the index of the first run that does not fit its log's region, or -1."""
+    runs, token_ids = view_runs(run_bytes), np.frombuffer(token_id_bytes, np.uint32)
     for run in runs[first_index:]:
         prefetch_item(logs, log_indexes[run.target])
     for run in runs[first_index:]:
@@ -211,9 +215,11 @@ def _append_runs(
 
 @compile_kernel
 def _list_spans(
-    runs: Sequence[Run], log_indexes: Integers, logs: Sequence[LogRow], subscriptions: Sequence[SubscriptionRow]
-) -> Any:
-    span_count = 0
+    run_bytes: bytearray, log_indexes: Integers, logs: Sequence[LogRow], subscriptions: Sequence[SubscriptionRow]
+) -> bytearray:
+    runs, span_count = view_runs(run_bytes), 0
+    for run in runs:
+        prefetch_item(subscriptions, logs[log_indexes[run.target]].first_subscription_index)
     for run in runs:
         index = int(logs[log_indexes[run.target]].first_subscription_index)
         while index:
@@ -228,7 +234,7 @@ def _list_spans(
             span.stream_start, span.offset, span.token_count = log.start, run.offset, run.token_count
             span.first_entry, span.first_decoded_offset = log.first_entry, log.first_decoded_offset
             span_count, index = span_count + 1, subscription.next_index
-    return spans
+    return copy_to_bytearray(spans)
 
 
 @compile_helper
@@ -257,22 +263,21 @@ def _prefetch_entries(spans: Sequence[Span], token_ids: Words, boundaries: Words
 
 @compile_kernel
 def _decode_spans(
-    spans: Sequence[Span], token_ids: Words, boundaries: Words, data: Bytes
-) -> tuple[Integers, Bytes, Words, Words, Bytes]:
-    """Return the fields of each process's TextBatch, concatenated, after a row with each process's id and its ends."""
+    span_bytes: bytearray, token_ids: Words, boundaries: Words, data: Bytes
+) -> list[tuple[int, tuple[bytearray, bytearray, bytearray, bytearray]]]:
+    """Return each process's id with the fields of its TextBatch."""
+    spans: Any = np.frombuffer(span_bytes, _SPAN_DTYPE)
     _prefetch_entries(spans, token_ids, boundaries, data)
     process_ids, token_count, byte_count = np.empty(len(spans), np.int64), 0, 0
     for index, span in enumerate(spans):
         process_ids[index], token_count = span.process_id, token_count + span.token_count
         for offset in range(_find_context_offset(span, token_ids, boundaries), span.offset + span.token_count):
             byte_count += get_entry_size(boundaries, span.first_entry + get_item(token_ids, span.stream_start + offset))
-    process_ids = list_distinct_values(process_ids)
-    batch_ends = np.empty((len(process_ids), 4), np.int64)
     runs, text = create_runs(len(spans)), np.empty(3 * byte_count, np.uint8)
     output_ids, text_ends = np.empty(token_count, np.uint32), np.empty(token_count, np.uint32)
-    run_count = token_count = size = 0
-    for row, process_id in enumerate(process_ids):
-        text_start = size
+    batches = []
+    for process_id in list_distinct_values(process_ids):
+        run_count = token_count = size = 0
         for span in spans:
             if span.process_id != process_id:
                 continue
@@ -282,8 +287,13 @@ def _decode_spans(
                 token_id = get_item(token_ids, span.stream_start + offset)
                 pending, end = decode_entry(boundaries, data, span.first_entry + token_id, pending, text, size)
                 if offset >= span.offset:
-                    size, text_ends[token_count], output_ids[token_count] = end, end - text_start, token_id
+                    size, text_ends[token_count], output_ids[token_count] = end, end, token_id
                     token_count += 1
-        batch_ends[row, 0], batch_ends[row, 1] = process_id, run_count * RUN_BYTES
-        batch_ends[row, 2], batch_ends[row, 3] = token_count, size
-    return batch_ends, runs.view(np.uint8), output_ids, text_ends, text
+        fields = (
+            copy_to_bytearray(runs[:run_count]),
+            copy_to_bytearray(output_ids[:token_count]),
+            copy_to_bytearray(text_ends[:token_count]),
+            copy_to_bytearray(text[:size]),
+        )
+        batches.append((int(process_id), fields))
+    return batches

@@ -1,9 +1,9 @@
 """The leader's fence. It decides which runs continue a stream, and so what is journaled, delivered and charged."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from enum import IntEnum
 from random import Random
-from typing import Any, Generic
+from typing import Generic
 
 import numpy as np
 
@@ -16,11 +16,11 @@ from nobleflow.dataplane.batches import (
     list_events,
     set_run,
     split_runs,
+    view_runs,
 )
 from nobleflow.dataplane.decoding import MAX_TEXT_BYTES, VocabularyTable, decode_entry, get_entry_size
 from nobleflow.dataplane.kernels import (
     Bytes,
-    Integers,
     Words,
     compile_allocating_helper,
     compile_helper,
@@ -40,7 +40,6 @@ from nobleflow.dataplane.tables import (
     define_row,
     find_row,
     prefetch_row,
-    view_rows,
 )
 from nobleflow.protocol.vocabulary import Vocabulary
 
@@ -147,17 +146,24 @@ class WriterTable(Generic[Owner]):
 
     def list_unproven_owners(self, batch: RunBatch) -> list[Owner]:
         """Return those with `awaits_proof` for which `batch` has a run."""
-        return self.table.list_owners(_list_unproven_writers(view_rows(Run, batch.runs), self.table.rows))
+        return list(map(self.table.get_owner, _list_unproven_writers(batch.runs, self.table.rows)))
 
     def accept_runs(
         self, batch: RunBatch, now: float, *, is_verified: bool = False
-    ) -> tuple[Iterator[tuple[int, RunBatch]], list[tuple[int, int, int]]]:
+    ) -> tuple[list[tuple[int, RunBatch]], list[tuple[int, int, int]]]:
         """Return the runs to journal, by segment number, and the events, which must be handled after them."""
         table = self._vocabularies
-        segment_numbers, runs, token_ids, events = _accept_runs(
-            *batch.view_arrays(), self.table.rows, table.boundaries, table.data, self._patterns.items, now, is_verified
+        batches, events = _accept_runs(
+            batch.runs,
+            batch.token_ids,
+            self.table.rows,
+            table.boundaries,
+            table.data,
+            self._patterns.items,
+            now,
+            is_verified,
         )
-        return split_runs(segment_numbers, runs, token_ids), list_events(events)
+        return [(number, RunBatch(runs, token_ids)) for number, runs, token_ids in batches], events
 
 
 @compile_helper
@@ -240,15 +246,12 @@ def _replay_answer(
 
 
 @compile_kernel
-def _list_unproven_writers(runs: Sequence[Run], writers: Sequence[WriterRow]) -> Integers:
+def _list_unproven_writers(run_bytes: bytearray, writers: Sequence[WriterRow]) -> list[int]:
     """This also brings the rows into the CPU cache for `_accept_runs`."""
+    runs = view_runs(run_bytes)
     for run in runs:
         prefetch_row(writers, run.target)
-    row_indexes, count = np.empty(len(runs), np.int64), 0
-    for run in runs:
-        if find_row(writers, run.target).awaits_proof:
-            row_indexes[count], count = run.target & INDEX_MASK, count + 1
-    return row_indexes[:count]
+    return [int(run.target) for run in runs if find_row(writers, run.target).awaits_proof]
 
 
 @compile_helper
@@ -262,15 +265,16 @@ def _prefetch_entries(runs: Sequence[Run], token_ids: Words, writers: Sequence[W
 
 @compile_kernel
 def _accept_runs(
-    runs: Sequence[Run],
-    token_ids: Words,
+    run_bytes: bytearray,
+    token_id_bytes: bytearray,
     writers: Sequence[WriterRow],
     boundaries: Words,
     data: Bytes,
     patterns: Words,
     now: float,
     is_verified: bool,
-) -> tuple[Integers, Any, Words, Any]:
+) -> tuple[list[tuple[int, bytearray, bytearray]], list[tuple[int, int, int]]]:
+    runs, token_ids = view_runs(run_bytes), np.frombuffer(token_id_bytes, np.uint32)
     _prefetch_entries(runs, token_ids, writers, boundaries)
     segment_numbers, accepted_runs = np.empty(len(runs), np.int64), create_runs(len(runs))
     accepted_ids, events = np.empty(len(token_ids), np.uint32), create_events(len(runs))
@@ -313,4 +317,5 @@ def _accept_runs(
             event_count = append_event(events, event_count, event, writer.handle, run.finish_code)
         elif deferred_count:
             event_count = append_event(events, event_count, WriterEvent.GAP.value, writer.handle, 0)
-    return segment_numbers[:run_count], accepted_runs[:run_count], accepted_ids[:id_count], events[:event_count]
+    batches = split_runs(segment_numbers[:run_count], accepted_runs[:run_count], accepted_ids[:id_count])
+    return batches, list_events(events[:event_count])

@@ -3,6 +3,7 @@
 from collections import Counter, deque
 from math import inf
 
+from nobleflow.dataplane.message_queue import MESSAGE_HEADER
 from nobleflow.network.link import UNACKNOWLEDGED_TIMEOUT_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import Machine
@@ -126,7 +127,11 @@ class LimitedProcess(RouterProcess):
         self._next_handshake_time = 0.0
         call_before(self.client_table, "create_protocol", lambda *_: self._charge_connection("client_connections"))
         call_before(self.core, "attach_worker", lambda *_: self._charge_connection("worker_connections"))
-        call_before(self.client_table, "add_messages", lambda handles, *_: self._charge_socket_calls(len(handles)))
+        call_before(
+            self.client_table,
+            "add_messages",
+            lambda headers, _: self._charge_socket_calls(len(headers) // MESSAGE_HEADER.size),
+        )
         call_before(self.core, "receive_messages", self._charge_messages)
         self._report_utilization(self.cluster.events.now, 0.0)
 

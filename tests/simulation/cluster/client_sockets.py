@@ -5,6 +5,7 @@ import struct
 from io import BytesIO
 from math import inf
 
+from nobleflow.dataplane.message_queue import MESSAGE_HEADER
 from tests.simulation.cluster.events import OrderedChannel
 
 UPSTREAM_DELAY_SECONDS = 0.001
@@ -41,8 +42,10 @@ class SimulatedConnectionTable:
     def listen(self, listener, create_protocol, max_connections, siblings):
         self.create_protocol = create_protocol
 
-    def add_messages(self, handles, sizes, data):
-        for handle, message in zip(handles.tolist(), map(BytesIO(data.data).read, sizes.tolist()), strict=True):
+    def add_messages(self, headers, data):
+        read_bytes = BytesIO(data).read
+        for handle, size in MESSAGE_HEADER.iter_unpack(headers):
+            message = read_bytes(size)
             if handle:
                 self.transports[handle].write(message)
 

@@ -14,6 +14,7 @@ import pytest
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
+from nobleflow.dataplane.message_queue import MESSAGE_HEADER
 from nobleflow.protocol.credentials import generate_secrets, sign_worker_credential
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.worker import PROTOCOL_VERSION, WORKER_PATH, Hello, WorkerFrame, encode_frame
@@ -100,10 +101,11 @@ class Endpoint:
         self.table = ConnectionTable(BatchBudget(), self)
         self.batched_report_count = self.urgent_input_count = 0
 
-    def receive_reports(self, worker_handles, sizes, data) -> None:
+    def receive_reports(self, headers, data) -> None:
+        worker_handles, sizes = zip(*MESSAGE_HEADER.iter_unpack(headers), strict=True)
         assert set(worker_handles) == {RecordingListener.worker_handle}
         self.batched_report_count += len(sizes)
-        self.listeners["w1"].frames += map(BytesIO(data.data).read, sizes)
+        self.listeners["w1"].frames += map(BytesIO(data).read, sizes)
 
     def parse_reports(self) -> None:
         pass

@@ -14,6 +14,7 @@ import pytest
 from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.dataplane.liveness import WorkerRow
+from nobleflow.dataplane.message_queue import MESSAGE_HEADER
 from nobleflow.dataplane.tables import Table
 from nobleflow.network.listener import create_listener
 from tests.support.waiting import wait_until
@@ -26,7 +27,8 @@ REPORT_FRAME = bytes([0x82, 0x80 | 16]) + bytes(4 + 16)
 async def link():
     workers, report_sizes = Table(WorkerRow, Random(0)), []
     worker_input = SimpleNamespace(
-        receive_reports=lambda handles, sizes, data: report_sizes.extend(sizes), handle_urgent_input=lambda: None
+        receive_reports=lambda headers, _: report_sizes.extend(size for _, size in MESSAGE_HEADER.iter_unpack(headers)),
+        handle_urgent_input=lambda: None,
     )
     listener = create_listener("127.0.0.1", 0, 0)
     server = EchoServer(ConnectionTable(BatchBudget(), worker_input), listener.getsockname()[1])

@@ -3,7 +3,6 @@ from random import Random
 
 import pytest
 
-from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.prefills import JobRow
 from nobleflow.dataplane.read_schedule import postpone_reads
@@ -33,7 +32,7 @@ def test_each_tick_postpones_the_other_half_of_the_workers_and_their_reviews(tic
 
     assert [worker.next_read_at > NOW for worker in workers] == expected_flags
     assert all(worker.next_read_at < NOW + TICK_SECONDS for worker in workers)
-    events = list_events(check_workers(ingress.workers.rows, ingress.jobs.rows, NOW, NOW))
+    events = check_workers(ingress.workers.rows, ingress.jobs.rows, NOW, NOW)
     assert [worker.handle not in {handle for _, handle, _ in events} for worker in workers] == expected_flags
 
 

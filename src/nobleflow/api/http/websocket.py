@@ -5,8 +5,6 @@ import hashlib
 import re
 from enum import IntEnum
 
-import numpy as np
-
 from nobleflow.api.http.messages import HttpError, RequestHead
 from nobleflow.connections import websocket_frames as frames
 from nobleflow.network.websocket_upgrade import UPGRADE_TOKENS, has_token
@@ -88,7 +86,7 @@ class MessageParser:
         first_byte = self._input[0]
         if first_byte & frames.RESERVED_FLAGS:
             raise WebSocketError("a frame has an RSV bit, but no extension was negotiated")
-        start, size = frames.unmask_first_frame(np.frombuffer(self._input, np.uint8))
+        start, size = frames.unmask_first_frame(self._input)
         if size == frames.UNMASKED:
             raise WebSocketError("a client's frames must be masked")
         if size == frames.OVERSIZED:

@@ -50,7 +50,7 @@ def compile_allocating_helper(function: Function) -> Function:
 
 
 def _get_numba_type(annotation: Any) -> Any:
-    if annotation in (int, float, bool):
+    if annotation in (int, float, bool, bytearray):
         return numba.typeof(annotation())  # type: ignore[no-untyped-call]
     dtype = _ARRAY_ITEM_TYPES.get(annotation) or get_args(annotation)[0].dtype
     return numba.from_dtype(np.dtype(dtype))[::1]

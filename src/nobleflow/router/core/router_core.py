@@ -17,7 +17,6 @@ from nobleflow.cluster.slow_disks import needs_slow_disks
 from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
-from nobleflow.dataplane.kernels import Bytes, Integers
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
@@ -262,9 +261,9 @@ class RouterCore:
     def attach_worker(self, worker_id: str, connection: WorkerConnection) -> WorkerListener:
         return self._registry.attach_worker(worker_id, connection)
 
-    def receive_reports(self, worker_handles: Integers, sizes: Integers, data: Bytes) -> None:
+    def receive_reports(self, headers: bytearray, data: bytearray) -> None:
         """Queue the reports of many workers, as `WorkerListener.receive_report` does for one."""
-        self._sessions.ingress.reports.add_messages(worker_handles, sizes, data)
+        self._sessions.ingress.reports.add_messages(headers, data)
         self._ticks.request_flush()
 
     def parse_reports(self) -> None:

@@ -8,7 +8,6 @@ from nobleflow.cluster.interface import MembershipView, ProcessInfo
 from nobleflow.cluster.pool_load import build_pool_key
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.cluster.router_urls import RouterUrls
-from nobleflow.dataplane.batches import list_events
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, check_workers
@@ -339,7 +338,7 @@ class WorkerRegistry:
         self._context.penalties.crash_limiter.apply_announcements(now)
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
         ping_sequence = compute_ping_sequence(now)
-        for kind, handle, value in list_events(check_workers(workers.rows, jobs.rows, read_at, now)):
+        for kind, handle, value in check_workers(workers.rows, jobs.rows, read_at, now):
             session = workers.get_owner(handle)
             if kind == ReviewEvent.PING:
                 session.send_ping(ping_sequence, REPORT_INTERVAL_SECONDS if value else PING_INTERVAL_SECONDS, now)
