@@ -98,6 +98,10 @@ def run_worker(
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
     llama_api_key_file: Annotated[Path | None, _LLAMA_API_KEY_FILE_OPTION] = None,
     trust_llama_server: Annotated[bool, _TRUST_LLAMA_SERVER_OPTION] = False,
+    context_cache_mib: Annotated[
+        int | None,
+        declare_option("context-cache-mib", "Memory for saved contexts. Default: half of the free, up to 8192.", min=0),
+    ] = None,
     pause_dir: PauseDirOption = DEFAULT_PAUSE_DIR,
     allow_plaintext: AllowPlaintextOption = False,
     as_json: JsonOption = False,
@@ -139,7 +143,13 @@ def run_worker(
         async with aclosing(LlamaClient(url, _load_llama_api_key(llama_api_key_file))) as client:
             verifier = WeightsVerifier(client.url, DEFAULT_PAUSE_DIR, is_trusted=trust_llama_server)
             back_end = LlamaBackEnd(
-                client, model, verifier, model_file=model_file, slot_count=slots, print_event=print_event
+                client,
+                model,
+                verifier,
+                model_file=model_file,
+                slot_count=slots,
+                cache_byte_count=context_cache_mib and context_cache_mib << 20,
+                print_event=print_event,
             )
             await create_runner(back_end).run()
 
@@ -169,7 +179,8 @@ def print_fingerprint(
 ) -> None:
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
-    from nobleflow.worker.llama_model import detect_reasoning_format, examine_model, export_vocabulary
+    from nobleflow.worker.llama_formats import detect_formats
+    from nobleflow.worker.llama_model import examine_model, export_vocabulary
     from nobleflow.worker.llama_probe import export_probe
     from nobleflow.worker.llama_sampling import export_sampling_defaults
     from nobleflow.worker.llama_weights import INSPECTION_ADVICE, WeightsVerifier
@@ -183,22 +194,24 @@ def print_fingerprint(
             properties, identity = loaded_model.properties, loaded_model.identity
             sampling = await export_sampling_defaults(client, loaded_model.default_options, properties.context_tokens)
             fingerprint = identity.compute_fingerprint(properties.context_tokens)
-            reasoning = await detect_reasoning_format(client, properties)
-            vocabulary = await export_vocabulary(client, fingerprint, reasoning)
+            formats = await detect_formats(client, properties, is_reference=True)
+            vocabulary = await export_vocabulary(client, fingerprint, formats)
             probe = await export_probe(client, loaded_model.adapters, properties.context_tokens)
         path = (vocabulary_file or Path(f"{fingerprint}.vocabulary.json")).absolute()
         try:
             path.write_bytes(msgspec.json.encode(vocabulary))
         except OSError as error:
             raise CommandError(f"cannot write vocabulary_file={path}: {error}") from error
+        parts = identity.compute_parts(properties.context_tokens)
         config = ModelConfig(
             model,
             fingerprint,
             properties.context_tokens,
             vocabulary_file=str(path),
-            reasoning=reasoning,
-            fingerprint_parts=msgspec.structs.replace(identity.compute_parts(properties.context_tokens), probe=probe),
+            reasoning=formats.reasoning,
+            fingerprint_parts=msgspec.structs.replace(parts, probe=probe),
             sampling=sampling,
+            tool_format=formats.tool_format,
         )
         if as_json:
             print_json(config)

@@ -15,7 +15,12 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from nobleflow.protocol.generation import ChatMessage, FingerprintParts, FinishReason, ModelConfig
+from nobleflow.protocol.generation import (
+    ChatMessage,
+    FingerprintParts,
+    FinishReason,
+    ModelConfig,
+)
 
 PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
@@ -351,6 +356,12 @@ class _RequestMessages(Struct, gc=False):
     """The text of a `GenerationRequest`. The decoder skips `prompt_token_ids`, and creates no object for them."""
 
     messages: list[ChatMessage] | None = None
+    tools: str | None = None
+
+    def join_text(self) -> str:
+        messages = self.messages or ()
+        arguments = [call.function.arguments for message in messages for call in message.tool_calls or ()]
+        return "".join([*(message.content for message in messages), *arguments, self.tools or ""])
 
 
 _decode_messages = msgspec.msgpack.Decoder(_RequestMessages).decode
@@ -375,7 +386,7 @@ def is_long_request(encoded_request: bytes | msgspec.Raw) -> bool:
     if has_token_id_prompt(encoded_request):
         return False
     try:
-        text = "".join(message.content for message in _decode_messages(encoded_request).messages or ())
+        text = _decode_messages(encoded_request).join_text()
     except (msgspec.DecodeError, UnicodeDecodeError):
         return False  # Workers refuse it before they tokenize.
     blocks = (text[end - _BLOCK_LENGTH : end] for end in range(_BLOCK_LENGTH, len(text) + 1, _BLOCK_LENGTH))

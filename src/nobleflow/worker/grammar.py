@@ -4,7 +4,7 @@ The result depends only on the answer's token ids, so a replacement worker conti
 """
 
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
@@ -16,28 +16,24 @@ class InvalidPrefixError(Exception):
 
 
 class TokenMask:
-    def __init__(self, bits: int, vocabulary_size: int) -> None:
-        self._all_bits = (1 << vocabulary_size) - 1
-        self._bits = bits & self._all_bits
+    def __init__(self, bitmap: bytes, vocabulary_size: int) -> None:
+        """`bitmap` has a bit for each token, lowest first, and then one for the end of the answer."""
+        bits = int.from_bytes(bitmap, "little")
         self.allows_end = bool(bits >> vocabulary_size & 1)
         """The answer may finish with `stop` here. The model's stop tokens are not among the allowed ones."""
-        self.allowed_count = self._bits.bit_count()
-        self.denied_count = vocabulary_size - self.allowed_count
+        bits &= (1 << vocabulary_size) - 1
+        self.allowed_count = bits.bit_count()
+        self._bitmap = bits.to_bytes((vocabulary_size + 7) // 8, "little")
 
     def allows_token(self, token_id: int) -> bool:
-        return bool(self._bits >> token_id & 1)
+        return bool(self._bitmap[token_id >> 3] >> (token_id & 7) & 1)
+
+    def iterate_allowed_tokens(self) -> Iterator[int]:
+        indexes = (match.start() for match in _NONZERO_BYTE.finditer(self._bitmap))
+        return (8 * index + bit for index in indexes for bit in range(8) if self._bitmap[index] >> bit & 1)
 
     def list_allowed_tokens(self) -> list[int]:
-        return _list_set_bits(self._bits)
-
-    def list_denied_tokens(self) -> list[int]:
-        return _list_set_bits(self._bits ^ self._all_bits)
-
-
-def _list_set_bits(bits: int) -> list[int]:
-    data = bits.to_bytes((bits.bit_length() + 7) // 8, "little")
-    indexes = (match.start() for match in _NONZERO_BYTE.finditer(data))
-    return [8 * index + bit for index in indexes for bit in range(8) if data[index] >> bit & 1]
+        return list(self.iterate_allowed_tokens())
 
 
 class _Vocabulary:
@@ -72,7 +68,7 @@ class GrammarMatcher:
             self._matcher, self._token_ids = LLMatcher(self._tokenizer, self._grammar, log_level=0), []
         self._matcher.consume_tokens(answer_token_ids[len(self._token_ids) :])
         self._token_ids = answer_token_ids
-        bits = int.from_bytes(self._matcher.compute_bitmask(), "little")
+        bitmap = self._matcher.compute_bitmask()
         if self._matcher.is_error():  # Its message would quote the answer.
             raise InvalidPrefixError(f"the grammar does not allow an answer of {len(answer_token_ids)} tokens")
-        return TokenMask(bits, self._tokenizer.vocab_size - 1)
+        return TokenMask(bitmap, self._tokenizer.vocab_size - 1)

@@ -12,17 +12,21 @@ from functools import partial
 from http import HTTPStatus
 
 import msgspec
-from llguidance import LLTokenizer
 
 from nobleflow.protocol.worker import compute_tokenization_timeout
 from nobleflow.worker.context_cache import ContextCache
-from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, TokenMask
+from nobleflow.worker.grammar import TokenMask
+from nobleflow.worker.grammar_process import BackgroundMatcher, MatcherPool
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
-from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaRequestError, PromptTooLongError
-from nobleflow.worker.llama_sampling import MASK_ATTEMPT_COUNT, ServerSampler, needs_single_tokens
-from nobleflow.worker.llama_slots import Slot, select_slot
-from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, SHORT_CHUNK_SECONDS, Step, StepPredictor
+from nobleflow.worker.llama_candidates import CandidateSampler
+from nobleflow.worker.llama_client import END_OF_ANSWER, Completion, LlamaClient, LlamaRequestError, PromptTooLongError
+from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key, needs_single_tokens
+from nobleflow.worker.llama_slots import Slot, SlotTable
+from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, PREDICTION_MARGIN, SHORT_CHUNK_SECONDS, Step, StepPredictor
+
+MASK_WAIT_SECONDS = 0.01
+"""A step waits this long for the masks that the previous one has made necessary, and then runs without their jobs."""
 
 
 @dataclass(slots=True, eq=False)
@@ -33,7 +37,7 @@ class _SlotJob:
     prompt_token_ids: list[int]
     cache_scope: bytes
     slot: Slot
-    matcher: GrammarMatcher | None
+    has_left_slot: bool = False
     sample: tuple[list[int], Completion] | None = None
     """A context and the tokens that follow it. A prefill samples one, which saves a call when the job may decode."""
 
@@ -49,8 +53,10 @@ class LlamaGenerator:
     def __init__(
         self,
         client: LlamaClient,
+        slots: SlotTable,
         sampler: ServerSampler,
-        tokenizer: LLTokenizer,
+        candidate_sampler: CandidateSampler,
+        matcher_pool: MatcherPool,
         profile: GeneratorProfile,
         predictor: StepPredictor,
         context_tokens: int,
@@ -58,14 +64,15 @@ class LlamaGenerator:
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
-        self.cache: ContextCache | None = None
+        self.cache: ContextCache | None = slots.cache
         self._client = client
         self._sampler = sampler
-        self._tokenizer = tokenizer
+        self._candidate_sampler = candidate_sampler
+        self._matcher_pool = matcher_pool
+        self._matchers: dict[Job, BackgroundMatcher] = {}
         self._predictor = predictor
-        self._context_tokens = context_tokens
         self._listener: GeneratorListener
-        self._slots = [Slot(index) for index in range(profile.slot_count)]
+        self._slots = slots
         self._jobs: dict[Job, _SlotJob | None] = {}
         """Oldest first. The value is None until the job is accepted."""
         self._new_jobs: asyncio.Queue[Job] = asyncio.Queue()
@@ -79,6 +86,8 @@ class LlamaGenerator:
         self._stepping_jobs: list[Job] = []
         """The job that the running step prefills, or else those that it decodes."""
         self._has_work = asyncio.Event()
+        slots.handle_operation = self._has_work.set
+        self.limit_context(context_tokens, profile.model_fingerprint)
 
     def start(self, listener: GeneratorListener) -> None:
         self._listener = listener
@@ -86,27 +95,61 @@ class LlamaGenerator:
     def limit_context(self, context_tokens: int, fingerprint: str) -> None:
         """Behave like a server with that smaller context. The generator must have no job."""
         self._context_tokens = context_tokens
-        self.profile = msgspec.structs.replace(self.profile, model_fingerprint=fingerprint)
+        slot_count, extra_count = self._slots.layout.count_sequences(context_tokens)
+        self.profile = msgspec.structs.replace(
+            self.profile,
+            model_fingerprint=fingerprint,
+            slot_count=slot_count,
+            extra_sequence_count=extra_count,
+            shared_context_tokens=self._slots.layout.shared_token_count if extra_count else 0,
+        )
 
     def prepare_job(self, job: Job) -> None:
         self._jobs[job] = None
         self._initial_reply_counts[job] = self._client.reply_count
         self._new_jobs.put_nowait(job)
+        if job.request.grammar is not None:
+            handle_result = partial(self._handle_mask, job)
+            self._matchers[job] = BackgroundMatcher(self._matcher_pool, job.request.grammar, handle_result)
+            self._request_mask(job)
+
+    def _request_mask(self, job: Job) -> asyncio.Task[None] | None:
+        matcher = self._matchers.get(job)
+        return matcher.request_mask(job.prefix_token_ids + job.token_ids) if matcher else None
+
+    def _get_mask(self, job: Job) -> TokenMask | None:
+        matcher = self._matchers.get(job)
+        return matcher.get_mask(job.prefix_token_ids + job.token_ids) if matcher else None
+
+    def _handle_mask(self, job: Job, is_ready: bool) -> None:
+        if is_ready:
+            self._has_work.set()
+        else:
+            self._listener.handle_job_failed(job, "invalid_request")
 
     def is_preparing_job(self, job: Job) -> bool:
         return self._client.reply_count > self._initial_reply_counts[job]
 
     def update_job(self, job: Job) -> None:
         state = self._jobs.get(job)
-        if state is None or job.finish_reason:
+        if state is None:
             return
         if self._update_progress(state):
             self.step_count += 1
             self._listener.handle_step(True, True)
+        if self._count_remaining_tokens(state) > 0:
+            self._request_mask(job)
         self._has_work.set()
 
+    def _release_resources(self, job: Job, state: _SlotJob | None) -> None:
+        if matcher := self._matchers.pop(job, None):
+            matcher.release_process()
+        if state and not state.has_left_slot:
+            state.has_left_slot = True
+            self._slots.release_slot(state.slot, job, state.cache_scope)
+
     def remove_job(self, job: Job) -> None:
-        self._jobs.pop(job, None)
+        self._release_resources(job, self._jobs.pop(job, None))
         remaining_seconds = self._harm_deadlines.get(job, 0.0) - time.monotonic()
         if remaining_seconds > 0 and self.is_preparing_job(job):
             asyncio.get_running_loop().call_later(remaining_seconds, self._expire_tokenization, job)
@@ -143,11 +186,18 @@ class LlamaGenerator:
 
     async def run(self) -> None:
         """Serve jobs until cancelled. Raise an ExceptionGroup of LlamaServerError if the server is lost."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._run_steps())
-            while True:
-                if (job := await self._new_jobs.get()) in self._jobs:
-                    self._tokenizations[job] = tasks.create_task(self._accept_job(job))
+        self._matcher_pool.start()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._run_steps())
+                while True:
+                    if (job := await self._new_jobs.get()) in self._jobs:
+                        self._tokenizations[job] = tasks.create_task(self._accept_job(job))
+        finally:
+            self._slots.close()
+            self._matcher_pool.close()
+            for matcher in self._matchers.values():
+                matcher.release_process()
 
     async def _tokenize_prompt(self, job: Job) -> list[int]:
         """If the server is lost, `job` stays in `_harm_deadlines` for `report_crash`."""
@@ -189,23 +239,37 @@ class LlamaGenerator:
         if not 0 < job.prompt_token_count < self._context_tokens:
             self._listener.handle_job_failed(job, "invalid_prompt")
             return
-        cache_scope = job.cache_scope or job.receipt.encode()
-        context = prompt_token_ids + job.prefix_token_ids
-        slot = select_slot(self._list_free_slots(), cache_scope, context)
-        job.prefill_position = slot.count_cached_tokens(cache_scope, context)
-        matcher = GrammarMatcher(self._tokenizer, job.request.grammar) if job.request.grammar else None
-        self._jobs[job] = _SlotJob(job, prompt_token_ids, cache_scope, slot, matcher)
+        slot = self._slots.acquire_slot(
+            job,
+            prompt_token_ids + job.prefix_token_ids,
+            min(job.prompt_token_count + job.max_tokens, self._context_tokens),
+            is_decoding=any(other.decodes and not other.finish_reason for other in self._jobs if self._jobs[other]),
+        )
+        if slot is None:
+            self._listener.handle_job_failed(job, "full")
+            return
+        self._jobs[job] = _SlotJob(job, prompt_token_ids, job.cache_scope or job.receipt.encode(), slot)
         self._listener.handle_job_accepted(job)
         self.update_job(job)
 
-    def _list_free_slots(self) -> list[Slot]:
-        used_slots = [state.slot for job, state in self._jobs.items() if state and job.holds_slot]
-        return [slot for slot in self._slots if slot not in used_slots]
+    def _list_unfinished_jobs(self) -> list[_SlotJob]:
+        return [state for state in self._jobs.values() if state and self._count_remaining_tokens(state) > 0]
 
     async def _run_steps(self) -> None:
         has_tokens = is_urgent = False
         while True:
-            states = [state for state in self._jobs.values() if state and self._count_remaining_tokens(state) > 0]
+            self._has_work.clear()
+            if masks := list(filter(None, (self._request_mask(state.job) for state in self._list_unfinished_jobs()))):
+                await asyncio.wait(masks, timeout=MASK_WAIT_SECONDS)
+            if self._slots.has_operations:
+                await self._run_slot_operations(has_tokens, is_urgent)
+                has_tokens = is_urgent = True
+                continue
+            states = [
+                state
+                for state in self._list_unfinished_jobs()
+                if state.job not in self._matchers or self._get_mask(state.job)
+            ]
             decoding = [state for state in states if state.job.decodes and not state.needs_prefill]
             waiting = [state for state in states if state.needs_prefill]
             prefilling = min(waiting, key=lambda state: state.job.is_standby, default=None)
@@ -213,7 +277,6 @@ class LlamaGenerator:
                 self.step_end_time = 0.0
                 self._listener.handle_step(has_tokens, is_urgent)
                 has_tokens = is_urgent = False
-                self._has_work.clear()
                 await self._has_work.wait()
                 continue
             has_new_job = any(not state.job.token_ids for state in decoding)
@@ -221,25 +284,40 @@ class LlamaGenerator:
             has_tokens = True
             is_urgent = has_new_job or prefilling is not None or any(state.job.finish_reason for state in decoding)
 
+    def _announce_step(self, predicted_seconds: float, has_tokens: bool, is_urgent: bool) -> None:
+        self.step_count += 1
+        self.predicted_step_seconds = predicted_seconds
+        self.step_end_time = time.monotonic() + predicted_seconds
+        self._listener.handle_step(has_tokens, is_urgent)
+
+    async def _run_slot_operations(self, has_tokens: bool, is_urgent: bool) -> None:
+        """They block the server, so they are a step."""
+        seconds = self._slots.predict_queued_seconds()
+        self._announce_step(PREDICTION_MARGIN * (seconds + self._predictor.decode_seconds), has_tokens, is_urgent)
+        await self._slots.run_operations()
+        self.predicted_step_seconds = 0.0
+        self.step_count += 1
+        for state in filter(None, list(self._jobs.values())):
+            self._update_progress(state)
+
     async def _run_step(
         self, decoding: list[_SlotJob], prefilling: _SlotJob | None, has_tokens: bool, is_urgent: bool
     ) -> None:
         """`has_tokens` and `is_urgent` describe the previous step, which is reported with this one's prediction."""
         chunk = self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0)
         step = Step(len(decoding), chunk, any(needs_single_tokens(state.job.request) for state in decoding))
-        self.step_count += 1
-        self.predicted_step_seconds = self._predictor.predict_upper_bound(step)
-        self.step_end_time = time.monotonic() + self.predicted_step_seconds
-        self._listener.handle_step(has_tokens, is_urgent or prefilling is not None)
+        self._announce_step(self._predictor.predict_upper_bound(step), has_tokens, is_urgent or prefilling is not None)
         start_time = time.perf_counter()  # On Windows before Python 3.13, time.monotonic() advances in 16 ms steps.
         self._stepping_jobs = [prefilling.job] if prefilling else [state.job for state in decoding]
         async with asyncio.TaskGroup() as tasks:
             for state in decoding:
                 # A job's first token is not delayed by the rest of a step's tokens.
                 token_count = min(step.token_count if state.job.token_ids else 1, self._count_remaining_tokens(state))
-                tasks.create_task(self._advance_job(state, state.get_context(), token_count))
+                tasks.create_task(self._advance_job(state, state.get_context(), token_count, self._get_mask(state.job)))
             if prefilling is not None:
-                tasks.create_task(self._advance_job(prefilling, prefilling.get_context()[: step.chunk.stop], 1))
+                is_last_chunk = step.chunk.stop == prefilling.job.context_token_count and not prefilling.job.token_ids
+                mask = self._get_mask(prefilling.job) if is_last_chunk else None
+                tasks.create_task(self._advance_job(prefilling, prefilling.get_context()[: step.chunk.stop], 1, mask))
         self._stepping_jobs, self.predicted_step_seconds = [], 0.0
         self.step_count += 1
         self._predictor.record_duration(step, time.perf_counter() - start_time)
@@ -251,62 +329,34 @@ class LlamaGenerator:
         positions = range(job.prefill_position, job.context_token_count)
         return self._predictor.plan_chunk(positions, decoding_job_count, max_seconds)
 
-    async def _advance_job(self, state: _SlotJob, context: list[int], token_count: int) -> None:
+    async def _advance_job(self, state: _SlotJob, context: list[int], token_count: int, mask: TokenMask | None) -> None:
         """Extend the slot's cache to `context` and sample. Meanwhile the job may get another prefix, or be removed."""
-        job = state.job
+        job, offset = state.job, len(context) - state.job.prompt_token_count
+        if state.has_left_slot:
+            return
+        settings = self._sampler.build_settings(job.request, offset)
+        complete = partial(self._slots.complete, state.slot, state.cache_scope, context, token_count)
         try:
-            if state.matcher and len(context) >= job.prompt_token_count:
-                mask = state.matcher.compute_mask(context[job.prompt_token_count :])
-                completion = await self._sample_allowed_token(state, context, mask)
-            else:
-                completion = await self._sample_tokens(state, context, token_count)
-        except (LlamaRequestError, InvalidPrefixError) as error:
-            state.slot.scope, state.slot.token_ids = None, []
+            if mask is None:
+                completion = await complete(settings)
+            elif mask.allowed_count:
+                draw_key = build_draw_key(job.request, offset)
+                completion = await self._candidate_sampler.sample_token(complete, settings, context, mask, draw_key)
+            else:  # The answer is complete.
+                if state.needs_prefill:
+                    await complete(settings)
+                completion = END_OF_ANSWER
+        except LlamaRequestError as error:
+            state.slot.scope = None
             if job in self._jobs:
                 self._fail_job(job, error)
             return
-        state.sample = context, completion
+        state.sample = (context, completion) if mask or job.request.grammar is None else None
         if job in self._jobs:
             self._update_progress(state)
 
-    async def _sample_allowed_token(self, state: _SlotJob, context: list[int], mask: TokenMask) -> Completion:
-        if not mask.allowed_count:  # The answer is complete. The call keeps the slot's cache as after any other end.
-            return msgspec.structs.replace(await self._sample_tokens(state, context, 1), stop_type="eos")
-        for attempt_index in range(MASK_ATTEMPT_COUNT):
-            completion = await self._sample_tokens(state, context, 1, mask, attempt_index)
-            if completion.stop_type != "eos" and mask.allows_token(completion.tokens[0]):
-                return completion
-        raise LlamaRequestError("llama-server sampled a token that logit_bias denies", HTTPStatus.INTERNAL_SERVER_ERROR)
-
-    async def _sample_tokens(
-        self,
-        state: _SlotJob,
-        context: list[int],
-        token_count: int,
-        mask: TokenMask | None = None,
-        attempt_index: int = 0,
-    ) -> Completion:
-        job, slot = state.job, state.slot
-        reuses_cache = slot.scope == state.cache_scope
-        is_whole_cache = reuses_cache and slot.token_ids == context
-        slot.token_ids = context[: slot.count_cached_tokens(state.cache_scope, context)]
-        slot.last_step_count = self.step_count
-        sample_tokens = partial(
-            self._sampler.sample_tokens, slot.index, request=job.request, offset=len(context) - job.prompt_token_count
-        )
-        if is_whole_cache:
-            # The server would step back by one token, and abort if the model has recurrent layers.
-            await sample_tokens(context[:-1] or context, 1, reuses_cache=len(context) > 1)
-            reuses_cache = len(context) > 1
-        completion = await sample_tokens(
-            context, token_count, mask=mask, attempt_index=attempt_index, reuses_cache=reuses_cache
-        )
-        # The server has not evaluated the last token that it sampled.
-        slot.scope, slot.token_ids = state.cache_scope, context + completion.tokens[:-1]
-        return completion
-
-    def _fail_job(self, job: Job, error: LlamaRequestError | InvalidPrefixError) -> None:
-        if isinstance(error, LlamaRequestError) and error.status != HTTPStatus.BAD_REQUEST:
+    def _fail_job(self, job: Job, error: LlamaRequestError) -> None:
+        if error.status != HTTPStatus.BAD_REQUEST:
             self._listener.handle_job_failed(job, "failed")
         elif job.prefix_token_ids or job.token_ids:
             self._listener.handle_job_failed(job, "invalid_request")
@@ -320,10 +370,17 @@ class LlamaGenerator:
 
     def _update_progress(self, state: _SlotJob) -> bool:
         """Set the job's prefill position and, if it decodes, give it the sample. Return whether it has new output."""
+        has_output = not state.job.finish_reason and self._take_sample(state)
+        if not state.job.holds_slot:
+            self._release_resources(state.job, state)
+        return has_output
+
+    def _take_sample(self, state: _SlotJob) -> bool:
         job, context = state.job, state.get_context()
         is_at_limit = self._count_remaining_tokens(state) <= 0
-        cached_count = len(context) if is_at_limit else state.slot.count_cached_tokens(state.cache_scope, context)
-        job.prefill_position = min(cached_count, job.context_token_count)
+        if is_at_limit or not state.slot.queued_count:  # Otherwise the position is that of the coming restore.
+            cached_count = len(context) if is_at_limit else state.slot.count_cached_tokens(state.cache_scope, context)
+            job.prefill_position = min(cached_count, job.context_token_count)
         if not job.decodes:
             return False
         if not is_at_limit:

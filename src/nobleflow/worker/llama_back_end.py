@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from nobleflow.protocol.generation import ModelProbe
-from nobleflow.protocol.worker import ServedModel
+from nobleflow.protocol.worker import MAX_SLOTS, ServedModel
 from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama import LlamaGenerator
 from nobleflow.worker.llama_client import (
@@ -18,7 +18,6 @@ from nobleflow.worker.llama_client import (
 )
 from nobleflow.worker.llama_model import examine_model
 from nobleflow.worker.llama_probe import find_probe_difference
-from nobleflow.worker.llama_sampling import ServerSampler
 from nobleflow.worker.llama_startup import create_llama_generator
 from nobleflow.worker.llama_weights import INSPECTION_ADVICE, TRUST_ADVICE, WeightsVerifier
 from nobleflow.worker.status import ContextLimited, Event, Probing, SlotsLimited
@@ -44,6 +43,7 @@ class LlamaBackEnd:
         *,
         model_file: Path | None,
         slot_count: int | None,
+        cache_byte_count: int | None = None,
         print_event: Callable[[Event], None],
     ) -> None:
         self._verifier = verifier
@@ -51,6 +51,7 @@ class LlamaBackEnd:
         self._model = model
         self._model_file = model_file
         self._slot_count = slot_count
+        self._cache_byte_count = cache_byte_count
         self._print_event = print_event
         self._answered_check_count = 0
         self._adopted_models: list[ServedModel] = []
@@ -63,16 +64,22 @@ class LlamaBackEnd:
         fingerprint = loaded_model.identity.compute_fingerprint(self._properties.context_tokens)
         self._generator = await create_llama_generator(
             self._client,
-            ServerSampler(self._client, loaded_model.default_options, loaded_model.adapters),
-            self._properties,
+            loaded_model,
             self._model,
             UNVERIFIED_FINGERPRINT if loaded_model.uncertainty else fingerprint,
             slot_count=self._slot_count,
+            cache_byte_count=self._cache_byte_count,
             print_event=self._print_event,
         )
+        self._print_slot_limit()
         with contextlib.suppress(ModelMismatchError):  # The routers' entry may have changed with the server.
             await self.adapt_generator(self._adopted_models)
         return self._generator
+
+    def _print_slot_limit(self) -> None:
+        profile, total_slots = self._generator.profile, self._properties.total_slots
+        if profile.slot_count < (self._slot_count or min(total_slots, MAX_SLOTS)):
+            self._print_event(SlotsLimited(total_slots, profile.slot_count, profile.extra_sequence_count))
 
     async def run_generator(self) -> None:
         try:
@@ -81,7 +88,7 @@ class LlamaBackEnd:
             self._generator.report_crash()
             raise
         except* SharedContextError as errors:
-            if self._generator.profile.slot_count == 1:
+            if self._generator.profile.slot_count + self._generator.profile.extra_sequence_count == 1:
                 raise LlamaServerError(SHARED_CONTEXT_ADVICE) from errors
             self._slot_count = 1
             self._print_event(SlotsLimited(self._properties.total_slots))
@@ -127,7 +134,9 @@ class LlamaBackEnd:
             await self._verify_server(model, self._loaded_model.uncertainty)
         self._generator.limit_context(model.context_tokens, model.fingerprint)
         self._adopted_models = [model]
-        if model.context_tokens < self._properties.context_tokens:
+        if self._generator.profile.extra_sequence_count:
+            self._print_slot_limit()
+        elif model.context_tokens < self._properties.context_tokens:
             self._print_event(ContextLimited(model.context_tokens, self._properties.context_tokens))
         return True
 

@@ -1,5 +1,6 @@
 """The requests that a worker makes to llama.cpp's llama-server."""
 
+import contextlib
 from typing import Any, TypeVar
 
 import aiohttp
@@ -7,11 +8,16 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.tools import FunctionCall, ToolCall
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 
 _PIECE_LENGTH = 8192
 _MAX_TOKENS_PER_CUT = 32
 """The most tokens that a cut through a word or a special token adds."""
+_MAX_JSON_DEPTH = 200
+"""The server's template engine is recursive, and a deeper value could overflow its stack."""
+_KEEPALIVE_SECONDS = 1.0
+"""The server closes a connection without warning after 5 s."""
 _EMPTY_CHAT_PARSER = '{"parsers": [{"type": "epsilon"}], "rules": {}, "root": 0}'
 """The server parses even a raw completion, and its default parser fails on one that starts inside a character."""
 _FULL_CONTEXT_MESSAGE = b'"message":"Context size has been exceeded'
@@ -98,10 +104,14 @@ class Completion(Struct):
     timings: _Timings
 
 
-class WeightedToken(Struct, rename={"token_bytes": "bytes", "probability": "prob"}):
+END_OF_ANSWER = Completion([0], "eos", _Timings(0))
+"""The last token of such a completion is not part of the answer."""
+
+
+class WeightedToken(Struct, rename={"probability": "prob"}):
     id: int
-    token_bytes: list[int]
-    probability: float
+    probability: float | None
+    """None if it is not a number."""
 
 
 class _Distribution(Struct):
@@ -111,6 +121,13 @@ class _Distribution(Struct):
 class WeightedCompletion(Completion):
     completion_probabilities: list[_Distribution] = []
     """What the server's samplers left. It omits them if its token ends inside a character."""
+
+
+class SavedSlot(Struct):
+    n_saved: int
+    """In tokens."""
+    n_written: int
+    """In bytes; 0 after a failure."""
 
 
 class _Prompt(Struct):
@@ -186,8 +203,9 @@ class LlamaClient:
         self._headers = {"Content-Type": "application/json"} | (
             {"Authorization": f"Bearer {api_key}"} if api_key else {}
         )
-        # An idle connection occupies one of the server's threads, and the server closes it without warning.
+        # An idle connection occupies one of the server's threads, so only the calls of a slot reuse theirs.
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(force_close=True))
+        self._slot_session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_SECONDS))
         self.reply_count = 0
         self.has_seen_sleep = False
         """After a sleep, the server loads its model's files again."""
@@ -198,6 +216,7 @@ class LlamaClient:
 
     async def aclose(self) -> None:
         await self._session.close()
+        await self._slot_session.close()
 
     async def get_properties(self) -> ServerProperties:
         """A sleep changes no property. Its replies do not count, because the server tokenizes nothing meanwhile."""
@@ -233,7 +252,7 @@ class LlamaClient:
         """
         if request.prompt_token_ids:
             return request.prompt_token_ids
-        prompt, min_token_count = await self.apply_template(request.messages or []), 0
+        prompt, min_token_count = await self.apply_template(request.messages or [], request.tools), 0
         if len(prompt) > _PIECE_LENGTH and len(prompt.encode()) >= context_tokens:
             for start in range(0, len(prompt), _PIECE_LENGTH):
                 min_token_count += len(await self.tokenize(prompt[start : start + _PIECE_LENGTH])) - _MAX_TOKENS_PER_CUT
@@ -241,8 +260,15 @@ class LlamaClient:
                     raise PromptTooLongError(min_token_count)
         return await self.tokenize(prompt)
 
-    async def apply_template(self, messages: list[ChatMessage]) -> str:
-        return (await self._send_request("/apply-template", {"messages": messages}, _Prompt)).prompt
+    async def apply_template(self, messages: list[ChatMessage], tools: str | None = None) -> str:
+        body: dict[str, object] = {"messages": list(map(_normalize_arguments, messages))}
+        if tools is not None:
+            if not _is_shallow_json(tools):
+                raise LlamaRequestError(f"tools must be JSON with a depth of at most {_MAX_JSON_DEPTH}", 400)
+            # With another choice, the server also converts each schema to its own grammar. That refuses many valid
+            # schemas, and a `pattern` with deeply nested groups crashes it.
+            body |= {"tools": msgspec.Raw(tools), "tool_choice": "none"}
+        return (await self._send_request("/apply-template", body, _Prompt)).prompt
 
     async def tokenize(self, prompt: str) -> list[int]:
         return (await self._send_request("/tokenize", {"content": prompt, "add_special": True}, _Tokens)).tokens
@@ -286,6 +312,12 @@ class LlamaClient:
         reply_type = WeightedCompletion if "n_probs" in settings else Completion
         return await self._request_completion(slot_index, context, settings, reuses_cache, reply_type)
 
+    async def save_slot(self, slot_index: int, file_name: str) -> SavedSlot:
+        return await self._send_request(f"/slots/{slot_index}?action=save", {"filename": file_name}, SavedSlot)
+
+    async def restore_slot(self, slot_index: int, file_name: str) -> None:
+        await self._send_request(f"/slots/{slot_index}?action=restore", {"filename": file_name}, dict)
+
     async def score_tokens(
         self, context: list[int], candidate_count: int, settings: dict[str, Any], reuses_cache: bool
     ) -> dict[int, float]:
@@ -318,13 +350,15 @@ class LlamaClient:
             "chat_parser": _EMPTY_CHAT_PARSER,
             "response_fields": reply_type.__struct_fields__,
         }
-        return await self._send_request("/completion", body, reply_type)
+        return await self._send_request("/completion", body, reply_type, self._slot_session)
 
-    async def _send_request(self, path: str, body: object, reply_type: type[Reply]) -> Reply:
+    async def _send_request(
+        self, path: str, body: object, reply_type: type[Reply], session: aiohttp.ClientSession | None = None
+    ) -> Reply:
         url = self._url + path
         method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
         try:
-            async with self._session.request(
+            async with (session or self._session).request(
                 method, url, data=data, headers=self._headers, allow_redirects=False
             ) as response:
                 reply = await response.read()
@@ -349,6 +383,30 @@ class LlamaClient:
             raise error_type(f"{url}: {str(error) or 'timed out'}") from error
         except (aiohttp.ClientError, msgspec.DecodeError) as error:
             raise LlamaServerError(f"no valid answer from llama-server at {url}: {error!s}") from error
+
+
+def _normalize_arguments(message: ChatMessage) -> ChatMessage:
+    """The server refuses arguments that are not JSON, as after `max_tokens` has cut a call. Those become a string."""
+
+    def normalize_call(call: ToolCall) -> ToolCall:
+        arguments = call.function.arguments or "{}"
+        arguments = arguments if _is_shallow_json(arguments) else msgspec.json.encode(arguments).decode()
+        return ToolCall(id=call.id, function=FunctionCall(call.function.name, arguments))
+
+    if not message.tool_calls:
+        return message
+    return msgspec.structs.replace(message, tool_calls=list(map(normalize_call, message.tool_calls)))
+
+
+def _is_shallow_json(text: str) -> bool:
+    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        values = [msgspec.json.decode(text)]
+        for _ in range(_MAX_JSON_DEPTH + 1):
+            containers: list[Any] = [item.values() for item in values if type(item) is dict]
+            containers += [item for item in values if type(item) is list]
+            if not (values := [value for container in containers for value in container]):
+                return True
+    return False
 
 
 def _build_grammar(text: str) -> str:

@@ -1,6 +1,6 @@
-"""What the routers must know about a llama-server's model: its fingerprint, vocabulary and reasoning format.
+"""What the routers must know about a llama-server's model: its fingerprint and vocabulary.
 
-All three come from the server's behaviour, because its options change them and it reports few of its options.
+Both come from the server's behaviour, because its options change them and it reports few of its options.
 """
 
 import asyncio
@@ -18,7 +18,6 @@ from typing import Any
 import msgspec
 
 from nobleflow.protocol.generation import ChatMessage, FingerprintParts
-from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.gguf import list_shards, read_metadata
@@ -29,6 +28,7 @@ from nobleflow.worker.llama_client import (
     LoraAdapter,
     ServerProperties,
 )
+from nobleflow.worker.llama_formats import AnswerFormats
 from nobleflow.worker.llama_options import LORA_OPTION, list_model_options
 from nobleflow.worker.llama_process import ServerProcess, find_server_process
 from nobleflow.worker.llama_sampling import get_default_options
@@ -47,14 +47,6 @@ _CLOCK_NAMES = re.compile(r"\b(strftime_now|date_string|datetime)\b")
 """The names through which a chat template reads the server's clock."""
 _DATE_WORDS = (*calendar.month_name[1:], *calendar.month_abbr[1:], *calendar.day_name, *calendar.day_abbr, "AM", "PM")
 _DATE_PARTS = re.compile(rf" *(\d+|\b({'|'.join(_DATE_WORDS)})\b)")
-_REASONING_MARKERS = (
-    ("<think>", "</think>"),
-    ("<seed:think>", "</seed:think>"),
-    ("[THINK]", "[/THINK]"),
-    ("<|START_THINKING|>", "<|END_THINKING|>"),
-)
-_NEWLINES = "\n" * 4
-
 
 _PART_DESCRIPTIONS = {
     "model_file": "the GGUF file differs, as with another quantization: its SHA-256 begins with",
@@ -119,6 +111,7 @@ class LoadedModel:
     """What one run of the server has loaded."""
 
     properties: ServerProperties
+    process: ServerProcess | None
     identity: ModelIdentity
     default_options: dict[str, Any]
     adapters: list[LoraAdapter]
@@ -161,7 +154,9 @@ async def examine_model(client: LlamaClient, model_file: Path | None, verifier: 
     if has_hidden_options := process is None or process.environment is None:
         uncertainty = "llama-server's process or its environment is not visible here, so its options are unknown"
     default_options = get_default_options(metadata)
-    return LoadedModel(properties, identity, default_options, adapters, file_watcher, has_hidden_options, uncertainty)
+    return LoadedModel(
+        properties, process, identity, default_options, adapters, file_watcher, has_hidden_options, uncertainty
+    )
 
 
 def _locate_model_file(
@@ -187,11 +182,11 @@ def _hash_files(files: Iterable[Path]) -> "hashlib._Hash":
 
 
 async def _tokenize_sample(
-    client: LlamaClient, properties: ServerProperties, messages: list[ChatMessage]
+    client: LlamaClient, properties: ServerProperties, messages: list[ChatMessage], tools: str | None = None
 ) -> list[int] | None:
     """Return None if the template refuses the conversation. The date is removed, or the hash would change daily."""
     try:
-        prompt = await client.apply_template(messages)
+        prompt = await client.apply_template(messages, tools)
     except LlamaRequestError:
         return None
     if _CLOCK_NAMES.search(properties.chat_template):
@@ -199,31 +194,8 @@ async def _tokenize_sample(
     return await client.tokenize(prompt)
 
 
-async def detect_reasoning_format(client: LlamaClient, properties: ServerProperties) -> ReasoningFormat | None:
-    """Force answers with markers, and see how the server's chat endpoint splits them."""
-    for start, end in _REASONING_MARKERS:
-        if start not in properties.chat_template and end not in properties.chat_template:
-            continue
-        for is_open in (True, False):
-            opening = "" if is_open else start + _NEWLINES
-            message = await client.force_chat_answer(f"{opening}A{end}{_NEWLINES}B")
-            # With --special, the text of the end-of-text token follows.
-            if (message.reasoning_content.strip(), message.content.strip()[:1]) == ("A", "B"):
-                start += "" if is_open else _NEWLINES[message.reasoning_content.count("\n") :]
-                return ReasoningFormat(start, end + _NEWLINES[message.content.count("\n") :], is_open)
-    return None
-
-
-async def export_vocabulary(
-    client: LlamaClient, fingerprint: str, reasoning_format: ReasoningFormat | None
-) -> VocabularyFile:
-    """A control token that is a reasoning marker keeps its text, because the routers must find it."""
-    tokens, unrendered_ids = await list_tokens(client)
-    markers = (reasoning_format.start.rstrip(), reasoning_format.end.rstrip()) if reasoning_format else ()
-    control_token_ids = []
-    for token_id in unrendered_ids:
-        text = await client.detokenize([token_id])
-        tokens[token_id] = text.encode()
-        if text not in markers:
-            control_token_ids.append(token_id)
+async def export_vocabulary(client: LlamaClient, fingerprint: str, formats: AnswerFormats) -> VocabularyFile:
+    tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
+    for token_id in control_token_ids:
+        tokens[token_id] = (await client.detokenize([token_id])).encode()
     return VocabularyFile(fingerprint, tokens, control_token_ids)

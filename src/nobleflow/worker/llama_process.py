@@ -37,6 +37,9 @@ class ServerProcess:
     def list_values(self, *option_names: str) -> list[str]:
         return _list_values(self.arguments, *option_names)
 
+    def has_flag(self, option_name: str) -> bool:
+        return any(argument.replace("_", "-") == option_name for argument in self.arguments)
+
     def resolve_path(self, path: str) -> Path:
         return (self.working_directory or Path()) / path
 

@@ -1,7 +1,6 @@
 """Sets every sampling option in each call, so that none of the volunteer's applies. See journal/llama-sampling.md."""
 
 import hashlib
-import math
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import Any, get_args
@@ -10,15 +9,10 @@ import msgspec
 
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.sampling import REQUEST_SAMPLING_FIELDS, SamplerName, SamplingDefaults
-from nobleflow.worker.grammar import TokenMask
-from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaServerError, LoraAdapter, WeightedCompletion
+from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaServerError, LoraAdapter
 
 RANDOM_SEED = (1 << 32) - 1
 """The server reads a seed modulo 2**32, and replaces this one, which is also -1, with a random one."""
-MASK_ATTEMPT_COUNT = 3
-MAX_CHEAP_BIAS_COUNT = 256
-"""A longer mask is sent only after the server has sampled a token that it denies."""
-_ALLOWED_TOKEN_BIAS = 1000.0
 
 _BUILT_IN_OPTIONS: dict[str, Any] = {
     "samplers": get_args(SamplerName),
@@ -64,11 +58,6 @@ _FIXED_SETTINGS = {
     "grammar_lazy": True,
     "grammar_triggers": [{"type": _WORD_TRIGGER, "value": secrets.token_hex(16)}],
 }
-_CANDIDATE_SETTINGS = {
-    "n_probs": 64,
-    "post_sampling_probs": True,
-    "stop": [secrets.token_hex(16)],  # The server would omit the probabilities after its own --reverse-prompt.
-}
 
 
 def is_seeded(request: GenerationRequest) -> bool:
@@ -106,76 +95,29 @@ class ServerSampler:
         self._client = client
         self._settings = default_options | build_fixed_settings(adapters)
 
-    async def sample_tokens(
-        self,
-        slot_index: int,
-        context: list[int],
-        token_count: int,
-        request: GenerationRequest,
-        *,
-        offset: int = 0,
-        mask: TokenMask | None = None,
-        attempt_index: int = 0,
-        reuses_cache: bool,
-    ) -> Completion:
-        """Extend the slot's cache to `context`, and sample the answer's tokens from `offset` on.
-
-        The first attempts may violate `mask`, because sending it is slow. The last of MASK_ATTEMPT_COUNT does not.
-        """
-        settings = self._settings | msgspec.to_builtins(request.sampler_options or {})
+    def build_settings(self, request: GenerationRequest, offset: int) -> dict[str, Any]:
+        """Return those of a call that samples the answer's tokens from `offset` on."""
+        settings: dict[str, Any] = self._settings | msgspec.to_builtins(request.sampler_options or {})
         settings |= {name: value for name in REQUEST_SAMPLING_FIELDS if (value := getattr(request, name)) is not None}
         settings["repeat_penalty"] = settings.pop("repetition_penalty")
-        settings |= {"ignore_eos": request.ignore_eos, "seed": RANDOM_SEED}
-        assert token_count == 1 or not needs_single_tokens(request), f"a seeded or masked call has {token_count=}"
-        if mask is not None:
-            settings["logit_bias"] = _build_logit_bias(mask, attempt_index, is_scaled=settings["repeat_penalty"] != 1)
-        if request.seed is not None and is_seeded(request):
-            # A further attempt needs an independent draw, or it would favor the tokens beside the rejected one.
-            digest = hashlib.sha256(b"%d %d" % (request.seed % (1 << 32), offset) + bytes(attempt_index)).digest()
-            settings["seed"] = int.from_bytes(digest) % RANDOM_SEED
-            if mask is not None:
-                settings |= _CANDIDATE_SETTINGS
-                completion = await self._client.complete(slot_index, context, 1, settings, reuses_cache)
-                return redraw_token(completion, mask, b"%d %d" % (request.seed % (1 << 32), offset))
+        seed = RANDOM_SEED
+        if is_seeded(request):
+            seed = int.from_bytes(hashlib.sha256(build_draw_key(request, offset)).digest()) % RANDOM_SEED
+        return settings | {"ignore_eos": request.ignore_eos, "seed": seed}
+
+    async def sample_tokens(
+        self, slot_index: int, context: list[int], token_count: int, request: GenerationRequest, *, reuses_cache: bool
+    ) -> Completion:
+        """Extend the slot's cache to `context`, and sample the start of an answer."""
+        settings = self.build_settings(request, 0)
         return await self._client.complete(slot_index, context, token_count, settings, reuses_cache)
 
 
-def redraw_token(completion: Completion, mask: TokenMask, draw_key: bytes) -> Completion:
-    """Draw again with Gumbel noise, because rounding changes that result far less often than the server's draw.
-
-    The server's draw still decides between the listed, allowed and whole tokens and all others. So the distribution
-    stays the same, although the list is short and is missing after a partial character.
-    """
-    distributions = completion.completion_probabilities if isinstance(completion, WeightedCompletion) else []
-    scores = {
-        token.id: math.log(token.probability) + _compute_gumbel_noise(draw_key, token.id)
-        for distribution in distributions
-        for token in distribution.top_probs
-        if token.probability > 0 and mask.allows_token(token.id) and _is_utf8(bytes(token.token_bytes))
-    }
-    if completion.tokens[0] not in scores:
-        return completion
-    return msgspec.structs.replace(completion, tokens=[max(scores, key=scores.__getitem__)])
-
-
-def _compute_gumbel_noise(draw_key: bytes, token_id: int) -> float:
-    digest = hashlib.sha256(b"%s %d" % (draw_key, token_id)).digest()
-    return -math.log(-math.log((int.from_bytes(digest[:6]) + 0.5) / (1 << 48)))
-
-
-def _is_utf8(data: bytes) -> bool:
-    return data.decode(errors="ignore").encode() == data
-
-
-def _build_logit_bias(mask: TokenMask, attempt_index: int, *, is_scaled: bool) -> list[tuple[int, float]]:
-    """A repetition penalty would scale an allowed token's bias too, and DRY can exceed it. False is minus infinity."""
-    may_raise_allowed = not is_scaled and attempt_index < MASK_ATTEMPT_COUNT - 1
-    allowed_count = mask.allowed_count if may_raise_allowed else math.inf
-    if attempt_index == 0 and min(allowed_count, mask.denied_count) > MAX_CHEAP_BIAS_COUNT:
-        return []
-    if allowed_count < mask.denied_count:
-        return [(token_id, _ALLOWED_TOKEN_BIAS) for token_id in mask.list_allowed_tokens()]
-    return [(token_id, False) for token_id in mask.list_denied_tokens()]
+def build_draw_key(request: GenerationRequest, offset: int) -> bytes:
+    """Return what determines the random draw of the answer's token at `offset`."""
+    if request.seed is None or not is_seeded(request):
+        return secrets.token_bytes(16)
+    return b"%d %d" % (request.seed % (1 << 32), offset)
 
 
 async def export_sampling_defaults(

@@ -1,20 +1,24 @@
 """Examines a llama-server, and creates the generator for it."""
 
-import asyncio
 import time
 from collections.abc import Callable
 from random import Random
 
 from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work
 from nobleflow.protocol.worker import MAX_SLOTS
-from nobleflow.worker.grammar import create_tokenizer
+from nobleflow.worker.grammar_process import MatcherPool
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.llama import LlamaGenerator
-from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError, ServerProperties
-from nobleflow.worker.llama_sampling import ServerSampler
+from nobleflow.worker.llama_candidates import CandidateSampler
+from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError
+from nobleflow.worker.llama_formats import detect_formats
+from nobleflow.worker.llama_host_memory import HostMemory, UnsuitableDirectoryError, find_save_directory
+from nobleflow.worker.llama_model import LoadedModel
+from nobleflow.worker.llama_sampling import ServerSampler, build_greedy_settings
+from nobleflow.worker.llama_slots import SlotLayout, SlotTable
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
 from nobleflow.worker.llama_tokens import list_tokens
-from nobleflow.worker.status import Event, SlotsLimited
+from nobleflow.worker.status import Event, HostCacheDisabled, HostCacheEnabled
 
 CALIBRATION_TOKENS = 192
 DEFAULT_SERVER_SLOT_COUNT = 4
@@ -25,19 +29,25 @@ _REQUEST = GenerationRequest(ignore_eos=True)
 
 async def create_llama_generator(
     client: LlamaClient,
-    sampler: ServerSampler,
-    properties: ServerProperties,
+    loaded_model: LoadedModel,
     model: str,
     fingerprint: str,
     *,
     slot_count: int | None,
+    cache_byte_count: int | None,
     print_event: Callable[[Event], None],
 ) -> LlamaGenerator:
     """Without `slot_count`, use as many slots as are certain to have a whole context each."""
+    properties, greedy_settings = loaded_model.properties, build_greedy_settings(loaded_model.adapters)
     if slot_count and slot_count > properties.total_slots:
         raise LlamaServerError(f"--slots {slot_count} exceeds llama-server's total_slots={properties.total_slots}")
 
-    tokenizer = await asyncio.to_thread(create_tokenizer, *await list_tokens(client))
+    formats = await detect_formats(client, properties, is_reference=False)
+    capabilities = (GRAMMAR,)
+    tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
+    stop_token_ids = await client.list_stop_tokens(greedy_settings)
+
+    sampler = ServerSampler(client, loaded_model.default_options, loaded_model.adapters)
     token_count = min(CALIBRATION_TOKENS, properties.context_tokens // 2)
     context = Random(0).choices(range(100, 250), k=token_count)
     await sampler.sample_tokens(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.
@@ -50,24 +60,52 @@ async def create_llama_generator(
     context += (await sampler.sample_tokens(0, context, STEP_TOKENS, _REQUEST, reuses_cache=True)).tokens
     decode_seconds = (time.perf_counter() - start_time) / STEP_TOKENS
     predictor = fit_predictor(decode_seconds, prefill_seconds)
+    prefill_speed = compute_prefill_work(token_count) / prefill_seconds[token_count]
 
-    if slot_count != 1 and properties.total_slots > 1:
-        clears_idle_slots = await _detect_clearing_of_idle_slots(sampler, context)
-        if slot_count and clears_idle_slots:
-            raise LlamaServerError(SHARED_CONTEXT_ADVICE)
-        if not slot_count and (clears_idle_slots or properties.total_slots == DEFAULT_SERVER_SLOT_COUNT):
-            slot_count = 1
-            print_event(SlotsLimited(properties.total_slots))
+    host_memory = HostMemory(client, greedy_settings)
+    if cache_byte_count != 0:
+        try:
+            await host_memory.calibrate(find_save_directory(loaded_model.process), cache_byte_count)
+            speed = round(host_memory.save_tokens_per_second)
+            print_event(HostCacheEnabled(host_memory.byte_count, host_memory.token_count, speed))
+        except UnsuitableDirectoryError as error:
+            print_event(HostCacheDisabled(str(error)))
+    layout = await _find_slot_layout(sampler, loaded_model, slot_count, context)
     profile = GeneratorProfile(
         model,
         fingerprint,
-        slot_count or min(properties.total_slots, MAX_SLOTS),
-        compute_prefill_work(token_count) / prefill_seconds[token_count],
+        layout.server_slot_count,
+        prefill_speed,
         1 / decode_seconds,
         predictor.get_max_chunk_tokens(),
-        capabilities=(GRAMMAR,),
+        capabilities=capabilities,
     )
-    return LlamaGenerator(client, sampler, tokenizer, profile, predictor, properties.context_tokens)
+    return LlamaGenerator(
+        client,
+        SlotTable(client, layout, host_memory, prefill_speed),
+        sampler,
+        CandidateSampler(tokens, stop_token_ids),
+        MatcherPool(tokens, {*control_token_ids, *stop_token_ids}),
+        profile,
+        predictor,
+        properties.context_tokens,
+    )
+
+
+async def _find_slot_layout(
+    sampler: ServerSampler, loaded_model: LoadedModel, slot_count: int | None, cached_context: list[int]
+) -> SlotLayout:
+    properties, process = loaded_model.properties, loaded_model.process
+    server_slot_count = slot_count or min(properties.total_slots, MAX_SLOTS)
+    if server_slot_count == 1:
+        return SlotLayout(1)
+    if await _detect_clearing_of_idle_slots(sampler, cached_context):
+        if slot_count:
+            raise LlamaServerError(SHARED_CONTEXT_ADVICE)
+        return SlotLayout(1)
+    is_unified = process is not None and any(map(process.has_flag, ("--kv-unified", "-kvu")))
+    is_shared = is_unified or (not slot_count and properties.total_slots == DEFAULT_SERVER_SLOT_COUNT)
+    return SlotLayout(server_slot_count, properties.context_tokens if is_shared else 0)
 
 
 async def _time_prefill(sampler: ServerSampler, context: list[int]) -> float:

@@ -108,7 +108,7 @@ class WorkerRunner:
     async def _run_back_end(self) -> None:
         if (generator := await self._run_until_signal(self._back_end.create_generator())) is None:
             return
-        self._slot_count, self._is_waiting = generator.profile.slot_count, False
+        self._is_waiting = False
         async with asyncio.TaskGroup() as tasks:
             generator_task = tasks.create_task(self._back_end.run_generator())
             while not self._signal_count:
@@ -137,6 +137,7 @@ class WorkerRunner:
         """To the routers, the agents before and after a pause are like two runs of the command."""
         first_credential = self._dialer.credential = self._credentials.credential
         self._observer.expects_refusal = generator.profile.model_fingerprint == UNVERIFIED_FINGERPRINT
+        self._slot_count = generator.profile.slot_count
         agent = self._create_agent(generator)
         agent.start()
         try:

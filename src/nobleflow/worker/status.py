@@ -77,12 +77,35 @@ class Resumed(Event, tag="resumed"):
 
 class SlotsLimited(Event, tag="slots_limited"):
     server_slot_count: int
+    slot_count: int = 1
+    extra_sequence_count: int = 0
+
+    def describe(self) -> str:
+        extras = f" {self.extra_sequence_count} more answers may join while they fit." * bool(self.extra_sequence_count)
+        return (
+            f"Using {self.slot_count} of llama-server's {self.server_slot_count} slots, because they may share one "
+            f"context.{extras} To use N, start it with --parallel N and without --kv-unified, and give this worker "
+            "--slots N."
+        )
+
+
+class HostCacheEnabled(Event, tag="host_cache_enabled"):
+    byte_count: int
+    token_count: int
+    save_tokens_per_second: int
 
     def describe(self) -> str:
         return (
-            f"Using 1 of llama-server's {self.server_slot_count} slots, because they may share one context. To use N, "
-            "start it with --parallel N and without --kv-unified, and give this worker --slots N."
+            f"Keeping up to {self.token_count:,} tokens of conversations in {self.byte_count >> 20:,} MiB of memory. "
+            f"Saving them runs at {self.save_tokens_per_second:,} tokens/s."
         )
+
+
+class HostCacheDisabled(Event, tag="host_cache_disabled"):
+    reason: str
+
+    def describe(self) -> str:
+        return f"Keeping conversations only in idle slots, because {self.reason}."
 
 
 class ContextLimited(Event, tag="context_limited"):

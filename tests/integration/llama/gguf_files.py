@@ -13,6 +13,18 @@ CHAT_TEMPLATE = (
 _CONTROL_TOKENS = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"]
 
 
+def build_tool_template(call_prefix, arguments_prefix, call_suffix):
+    return (
+        "{% if tools %}{{ tool_header }}{{ tools | tojson }}{% endif %}"
+        "{% for message in messages %}<|im_start|>{{ message.role + '\n' + message.content }}"
+        "{% for call in message.tool_calls or [] %}"
+        f"{{{{ '{call_prefix}' + call.function.name + '{arguments_prefix}' }}}}"
+        f"{{{{ call.function.arguments | tojson }}}}{{{{ '{call_suffix}' }}}}"
+        "{% endfor %}{{ '<|im_end|>\n' }}{% endfor %}"
+        "{% if add_generation_prompt %}{{ '<|im_start|>assistant\n' }}{% endif %}"
+    )
+
+
 def get_token_id(character):
     return len(_CONTROL_TOKENS) + ord(character)
 
@@ -45,12 +57,15 @@ def write_gguf_file(path, metadata, tensors):
     return path
 
 
-def write_model(path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnopqrstuvwxyz"):
-    """The tokens are three control tokens, the 256 bytes and `ab`. It writes `written_bytes` and END_OF_TEXT."""
+def write_model(path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnopqrstuvwxyz", control_tokens=()):
+    """The tokens are three control tokens, the 256 bytes, `ab` and `control_tokens`.
+
+    It writes `written_bytes` and END_OF_TEXT.
+    """
     printable_bytes = [*range(33, 127), *range(161, 173), *range(174, 256)]
     other_bytes = [byte for byte in range(256) if byte not in printable_bytes]
     byte_tokens = [chr(byte if byte in printable_bytes else 256 + other_bytes.index(byte)) for byte in range(256)]
-    tokens = [*_CONTROL_TOKENS, *byte_tokens, "ab"]
+    tokens = [*_CONTROL_TOKENS, *byte_tokens, "ab", *control_tokens]
     metadata = {
         "general.architecture": "llama",
         "llama.block_count": LAYER_COUNT,
@@ -63,7 +78,7 @@ def write_model(path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnop
         "tokenizer.ggml.pre": "smollm",
         "tokenizer.ggml.tokens": tokens,
         "tokenizer.ggml.merges": ["a b"],
-        "tokenizer.ggml.token_type": [3] * len(_CONTROL_TOKENS) + [1] * 257,
+        "tokenizer.ggml.token_type": [3] * len(_CONTROL_TOKENS) + [1] * 257 + [3] * len(control_tokens),
         "tokenizer.ggml.bos_token_id": 1,
         "tokenizer.ggml.eos_token_id": END_OF_TEXT,
         "tokenizer.ggml.add_bos_token": False,

@@ -1,5 +1,6 @@
 """A JSON answer is valid, and a second server continues it at any token as the first would have."""
 
+import collections
 import json
 
 import pytest
@@ -7,7 +8,9 @@ import pytest
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from nobleflow.protocol.worker import Refused
-from nobleflow.worker import llama_sampling
+from nobleflow.worker import llama_candidates
+from nobleflow.worker.grammar import TokenMask
+from nobleflow.worker.llama_sampling import ServerSampler, get_default_options
 from tests.integration.llama.gguf_files import get_token_id, write_model
 from tests.integration.llama.servers import generate_answer
 from tests.support.waiting import wait_until
@@ -25,13 +28,14 @@ def parse_answer(answer):
     return json.loads(text.encode("latin-1").decode())
 
 
-@pytest.mark.parametrize("max_cheap_bias_count", [0, 256])
+@pytest.mark.parametrize("max_raised_count", [0, 256])
 @pytest.mark.parametrize("parameters", [{}, {"repetition_penalty": 1.3, "frequency_penalty": 0.5, "top_k": 0}])
 async def test_continuation_at_every_token_equals_the_uncut_answer(
-    start_server, start_worker, monkeypatch, max_cheap_bias_count, parameters
+    start_server, start_worker, monkeypatch, max_raised_count, parameters
 ):
     """With a count of 0, every mask is treated like a real vocabulary's large ones."""
-    monkeypatch.setattr(llama_sampling, "MAX_CHEAP_BIAS_COUNT", max_cheap_bias_count)
+    monkeypatch.setattr(llama_candidates, "MAX_RAISED_COUNT", max_raised_count)
+    monkeypatch.setattr(llama_candidates, "CANDIDATE_COUNT", 16)
     first, second = [await start_worker(await start_server(*options)) for options in ([], ["--special", "--temp", 5])]
     parameters = parameters | {"grammar": JSON_OBJECT_GRAMMAR, "temperature": 2, "min_p": 0}
     answers = [await generate_answer(first, 400, seed=seed, **parameters) for seed in range(8)]
@@ -61,3 +65,37 @@ async def test_invalid_prefix_fails_only_its_job(start_server, start_worker):
     [refusal] = await wait_until(lambda: router.list_frames(Refused))
     assert refusal.reason == "invalid_request"
     assert await generate_answer(router, 10, prefix="{}", grammar=JSON_OBJECT_GRAMMAR) == ("", "stop")
+
+
+@pytest.mark.parametrize("max_raised_count", [0, 256])
+async def test_workers_draws_have_the_distribution_of_the_server_with_the_whole_mask(
+    start_server, monkeypatch, max_raised_count
+):
+    monkeypatch.setattr(llama_candidates, "MAX_RAISED_COUNT", max_raised_count)
+    server, tokens = await start_server(), [b""] * 3 + [bytes([byte]) for byte in range(256)] + [b"ab"]
+    context, allowed_ids = [get_token_id(character) for character in "ab12\x01"], list(map(get_token_id, 'ab12{}":'))
+    mask = TokenMask(sum(1 << token_id for token_id in allowed_ids).to_bytes(40, "little"), len(tokens))
+    bias = [(token_id, False) for token_id in range(len(tokens)) if token_id not in allowed_ids]
+    sampler = llama_candidates.CandidateSampler(tokens, [2])
+    for parameters in (
+        {"temperature": 2, "top_p": 0.8, "min_p": 0},
+        {"temperature": 3, "top_k": 3, "top_p": 1, "min_p": 0},
+        {"temperature": 2, "top_p": 1, "min_p": 0.1},
+        {"temperature": 3, "top_p": 1, "min_p": 0, "repetition_penalty": 1.05, "presence_penalty": 0.5},
+    ):
+        settings = ServerSampler(server.client, get_default_options({}), []).build_settings(
+            GenerationRequest(**parameters), 0
+        )
+        listing = settings | {"logit_bias": bias, "n_probs": 10, "post_sampling_probs": True}
+        [distribution] = (await server.client.complete(0, context, 1, listing, False)).completion_probabilities
+        expected = {token.id: token.probability for token in distribution.top_probs if token.probability}
+        completions, counts = [], collections.Counter()
+
+        async def complete_once(settings, completions=completions):
+            completions[:] = completions or [await server.client.complete(0, context, 1, settings, False)]
+            return completions[0]
+
+        for index in range(2000):
+            counts.update((await sampler.sample_token(complete_once, settings, context, mask, b"%d" % index)).tokens)
+        assert len(counts) > 1 and counts.keys() <= expected.keys()
+        assert {token_id: counts[token_id] / 2000 for token_id in expected} == pytest.approx(expected, abs=0.035)

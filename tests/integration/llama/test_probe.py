@@ -153,13 +153,17 @@ async def test_file_that_was_overwritten_in_place_before_the_first_worker_is_ref
 
 async def test_only_an_uncertain_server_is_probed(entry, start_server, model_file, tmp_path):
     server, events = await start_server(), []
-    back_end = create_back_end(server.client, tmp_path / "first", is_trusted=False, print_event=events.append)
+    back_end = create_back_end(
+        server.client, tmp_path / "first", is_trusted=False, print_event=events.append, cache_byte_count=0
+    )
     assert (await back_end.create_generator()).profile.model_fingerprint == entry.fingerprint
     await wait_until_start_is_past(server)
     model_file.chmod(0o640)
     assert (await back_end.create_generator()).profile.model_fingerprint == entry.fingerprint
     assert not events
-    back_end = create_back_end(server.client, tmp_path / "second", is_trusted=False, print_event=events.append)
+    back_end = create_back_end(
+        server.client, tmp_path / "second", is_trusted=False, print_event=events.append, cache_byte_count=0
+    )
     assert await assert_accepted(back_end, describe_entry(entry)) == entry.fingerprint
     assert list(map(type, events)) == [Probing]
 

@@ -112,9 +112,8 @@ async def test_seeded_tokens_have_the_reference_distribution(start_server, param
     sampler, counts = ServerSampler(server.client, get_default_options({}), []), collections.Counter()
     for index in range(draw_count):
         request = GenerationRequest(seed=index % 20, ignore_eos=True, **parameters)
-        counts.update(
-            (await sampler.sample_tokens(0, context, 1, request, offset=index // 20, reuses_cache=True)).tokens
-        )
+        settings = sampler.build_settings(request, index // 20)
+        counts.update((await server.client.complete(0, context, 1, settings, True)).tokens)
     assert len(counts) > 1 and counts.keys() <= probabilities.keys()
     for token_id, probability in probabilities.items():
         deviation = math.sqrt(draw_count * probability * (1 - probability))

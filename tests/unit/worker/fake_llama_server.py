@@ -35,6 +35,8 @@ class FakeLlamaServer:
             "media_marker": uuid.uuid4().hex,
         }
         self.caches = {}
+        self.save_directory = None
+        self.restore_count = 0
         self.clears_idle_slots = self.is_context_full = self.writes_special_tokens = self.is_loading = False
         self.header = ""
         self.bos_token_ids = []
@@ -102,10 +104,28 @@ class FakeLlamaServer:
                 )
             case "/completion" if "id_slot" not in body:
                 return web.json_response({"generation_settings": DEFAULT_SETTINGS})
+            case "/completion" if (body["prompt"], body["cache_prompt"]) == ([0], False):
+                self.caches[body["id_slot"]] = [0]
+                return web.json_response({"tokens": [0], "stop_type": "limit", "timings": {"prompt_n": 1}})
+            case path if path.startswith("/slots/"):
+                return self.copy_slot(int(path.removeprefix("/slots/")), request.query["action"], body["filename"])
         self.before_completion(body)
         if self.is_context_full:
             return web.Response(text='{"error":{"code":500,"message":"Context size has been exceeded."}}', status=500)
         return self.complete(body)
+
+    def copy_slot(self, slot_index, action, file_name):
+        """A token takes 1 KiB."""
+        file = self.save_directory / file_name
+        if action == "save":
+            cache = self.caches[slot_index]
+            file.write_text(json.dumps(cache))
+            return web.json_response({"n_saved": len(cache), "n_written": len(cache) << 10})
+        if not file.exists():
+            self.caches[slot_index] = []
+            return web.json_response({"error": {"message": "Unable to restore slot"}}, status=400)
+        self.caches[slot_index], self.restore_count = json.loads(file.read_text()), self.restore_count + 1
+        return web.json_response({})
 
     def complete(self, body):
         # In streaming mode the real server omits ids, so the back end must not use it.

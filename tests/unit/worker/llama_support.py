@@ -11,10 +11,12 @@ from tests.support.waiting import wait_until
 from tests.unit.worker.support import FakeConnection, VirtualTime
 
 
-def create_back_end(client, directory, *, is_trusted=True, model_file=None, slot_count=None, print_event=print):
+def create_back_end(
+    client, directory, *, is_trusted=True, model_file=None, slot_count=None, print_event=print, **options
+):
     verifier = WeightsVerifier(client.url, directory, is_trusted=is_trusted)
     return LlamaBackEnd(
-        client, "model", verifier, model_file=model_file, slot_count=slot_count, print_event=print_event
+        client, "model", verifier, model_file=model_file, slot_count=slot_count, print_event=print_event, **options
     )
 
 
@@ -36,8 +38,8 @@ async def connect_worker(back_end):
             return connections[-1]
 
     WorkerAgent(generator, router_urls=["ws://a"], dialer=Dialer(), clock=time, timers=time, random=Random(1)).start()
-    connection = connections[0].welcome(reads_preparing=True)
-    connection.back_end = back_end
+    connection = connections[0].welcome(reads_preparing=True, reads_cache_reports=True)
+    connection.back_end, connection.generator = back_end, generator
     connection.generator_task = asyncio.create_task(back_end.run_generator())
     return connection
 

@@ -1,16 +1,14 @@
 """The mask of a JSON answer depends only on its token ids."""
 
 import json
-from collections import Counter
 from random import Random
 
-import msgspec
 import pytest
 
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, create_tokenizer
-from nobleflow.worker.llama_client import WeightedCompletion
-from nobleflow.worker.llama_sampling import redraw_token
+from nobleflow.worker.llama_candidates import draw_token
+from nobleflow.worker.llama_sampling import get_default_options
 
 TOKENS = [*(bytes([byte]) for byte in range(256)), b'{"', b'": ', b'"}', b'", "', b"true", "東".encode(), b"<end>", b""]
 CONTROL_TOKEN_IDS = [len(TOKENS) - 2, len(TOKENS) - 1]
@@ -25,7 +23,6 @@ def test_any_allowed_tokens_form_an_object_and_a_new_matcher_agrees_at_every_off
         assert (
             GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(token_ids).list_allowed_tokens() == allowed_ids
         )
-        assert sorted(allowed_ids + mask.list_denied_tokens()) == list(range(len(TOKENS)))
         assert allowed_ids == list(filter(mask.allows_token, range(len(TOKENS))))
         assert not set(CONTROL_TOKEN_IDS) & set(allowed_ids)
         weights = [20 if set(TOKENS[token_id]) & set(b'"]}') else 1 for token_id in allowed_ids]
@@ -45,25 +42,8 @@ def test_invalid_prefix_is_an_error(token_ids):
         GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(token_ids)
 
 
-def draw_token(probabilities, index):
-    """The server draws from the cumulative distribution, and lists nothing after a partial character."""
-    probabilities = dict(sorted(probabilities.items(), key=lambda item: -item[1]))
-    [token_id] = Random(index).choices(list(probabilities), list(probabilities.values()))
-    listed = [{"id": id_, "bytes": [id_], "prob": value} for id_, value in probabilities.items()][:4]
-    reply = {"tokens": [token_id], "stop_type": "limit", "timings": {"prompt_n": 1}}
-    reply["completion_probabilities"] = [{"top_probs": listed}] * (token_id < 0x80)
-    return redraw_token(msgspec.convert(reply, WeightedCompletion), STRING_MASK, b"%d" % index).tokens[0]
-
-
-STRING_MASK = GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(list(b'{"'))
-
-
-def test_second_draw_keeps_the_distribution_of_partial_unlisted_and_denied_tokens():
-    probabilities = {ord("a"): 0.35, 0xE6: 0.25, ord("\n"): 0.2, ord("b"): 0.15, ord("c"): 0.05}
-    counts = Counter(draw_token(probabilities, index) for index in range(10_000))
-    assert {token_id: count / 10_000 for token_id, count in counts.items()} == pytest.approx(probabilities, abs=0.015)
-
-
 def test_rounding_that_reorders_two_tokens_rarely_changes_the_draw():
-    first, second = {ord("a"): 0.505, ord("b"): 0.495}, {ord("a"): 0.495, ord("b"): 0.505}
-    assert sum(draw_token(first, index) != draw_token(second, index) for index in range(1000)) < 30
+    first, second, settings = {1: 0.01, 2: -0.01}, {1: -0.01, 2: 0.01}, get_default_options({})
+    keys = [b"%d" % index for index in range(1000)]
+    assert 450 < sum(draw_token(first, settings, key) == 1 for key in keys) < 550
+    assert sum(draw_token(first, settings, key) != draw_token(second, settings, key) for key in keys) < 30

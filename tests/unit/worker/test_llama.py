@@ -210,10 +210,12 @@ async def test_slots_that_may_share_a_context_count_as_one(
     server.properties["total_slots"], server.clears_idle_slots = total_slots, clears_idle_slots
     events = []
     generator = await create_back_end(
-        client, tmp_path, slot_count=slot_count, print_event=events.append
+        client, tmp_path, slot_count=slot_count, print_event=events.append, cache_byte_count=0
     ).create_generator()
     assert generator.profile.slot_count == expected_count
-    assert events == [SlotsLimited(total_slots)] * (expected_count == 1)
+    extra_count = 2 if (total_slots, clears_idle_slots, slot_count) == (4, False, None) else 0
+    assert generator.profile.extra_sequence_count == extra_count
+    assert events == [SlotsLimited(total_slots, 1, extra_count)] * (expected_count == 1)
 
 
 @pytest.mark.parametrize(("slot_count", "message"), [(2, "share one context"), (3, "total_slots=2")])

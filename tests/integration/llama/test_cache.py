@@ -1,0 +1,87 @@
+"""A real llama-server's slots are saved, restored and shared without changing an answer."""
+
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.worker import Accepted, Forget, Refused, Stop
+from nobleflow.worker.context_cache import CopyMeter
+from tests.integration.llama.gguf_files import get_token_id
+from tests.support.waiting import wait_until
+from tests.unit.worker.llama_support import wait_for_answer
+
+
+@pytest.fixture
+def save_directory(monkeypatch):
+    """The tests' model prefills about as fast as it copies, so copies are predicted to take no time."""
+    monkeypatch.setattr(CopyMeter, "predict_seconds", lambda *_: 0.0)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+def start_turn(router, receipt, prompt, scope, max_tokens):
+    request = GenerationRequest(prompt_token_ids=prompt, temperature=0, ignore_eos=True)
+    router.start_job(receipt, request=request, max_tokens=max_tokens, cache_scope=scope, reuse_probability=0.5)
+
+
+def record_evaluated_counts(server, monkeypatch):
+    """Return a list that gets the server's own count of evaluated prompt tokens for each call."""
+    counts, complete = [], server.client.complete
+
+    async def complete_and_count(*arguments):
+        completion = await complete(*arguments)
+        counts.append(completion.timings.prompt_n)
+        return completion
+
+    monkeypatch.setattr(server.client, "complete", complete_and_count)
+    return counts
+
+
+async def fetch_cold_answer(server, prompt, token_count):
+    body = {"prompt": prompt, "n_predict": token_count, "temperature": 0, "ignore_eos": True, "return_tokens": True}
+    return (await server.call("/completion", body | {"cache_prompt": False}))["tokens"]
+
+
+@pytest.mark.parametrize("options", [["--parallel", 1], ["--parallel", 3, "--kv-unified", "--ctx-size", 512]])
+async def test_restored_conversations_continue_as_cold_ones(
+    start_server, start_worker, save_directory, monkeypatch, options
+):
+    server, reference = await start_server(*options, "--slot-save-path", save_directory), await start_server()
+    router, evaluated_counts = await start_worker(server), record_evaluated_counts(server, monkeypatch)
+    prompts = {letter: list(map(get_token_id, "the tide " * 20 + letter * 20)) for letter in "abcd"}
+    for turn_index in range(3):
+        for letter, prompt in prompts.items():
+            evaluated_counts.clear()
+            start_turn(router, receipt := f"{letter}{turn_index}", prompt, letter.encode(), 10)
+            token_ids, _ = await wait_for_answer(router, receipt)
+            assert token_ids == await fetch_cold_answer(reference, prompt, 10)
+            uncached_count = 6 if turn_index else len(prompt)
+            assert router.list_frames(Accepted)[-1].cached_token_count == len(prompt) - uncached_count
+            assert uncached_count <= sum(evaluated_counts) < uncached_count + 10
+            prompt += token_ids + list(map(get_token_id, " why?"))
+
+    assert list(save_directory.iterdir())
+    router.deliver(Forget([f"{letter}2" for letter in prompts]))
+    assert not list(save_directory.iterdir())
+
+
+async def test_extra_sequences_fill_a_shared_context_without_losing_their_caches(
+    start_server, start_worker, monkeypatch
+):
+    server, reference = await start_server("--parallel", 3, "--kv-unified", "--ctx-size", 512), await start_server()
+    router = await start_worker(server)
+    assert (router.generator.profile.slot_count, router.generator.profile.extra_sequence_count) == (1, 2)
+    start_turn(router, "idle", [get_token_id("z")] * 400, b"z", 1)
+    await wait_for_answer(router, "idle")
+    router.deliver(Stop("idle"))
+    evaluated_counts = record_evaluated_counts(server, monkeypatch)
+    prompts = {letter: [get_token_id(letter)] * 70 for letter in "abc"}
+    for letter, prompt in prompts.items():
+        start_turn(router, letter, prompt, letter.encode(), 100)
+
+    await wait_until(lambda: len(router.list_frames(Accepted)) == 4)
+    for letter, prompt in prompts.items():
+        assert await wait_for_answer(router, letter) == (await fetch_cold_answer(reference, prompt, 100), "length")
+    assert [count for count in evaluated_counts if count > 1] == [70] * 3 and not router.list_frames(Refused)
