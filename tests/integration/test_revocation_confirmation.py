@@ -113,7 +113,7 @@ async def test_management_api_names_the_router_that_has_not_confirmed(probe):
     answering, _, lost = cluster.routers
     headers = {"Authorization": f"Bearer {cluster.secrets.management_tokens[0]}"}
     requests = [
-        ("DELETE", f"/wallets/{probe.wallet.wallet_id}/keys/phone", None),
+        ("DELETE", f"/wallets/{probe.wallet.wallet_id}/keys/default", None),
         ("DELETE", "/volunteers/laptop", None),
         ("POST", "/volunteers/desktop/credentials", {"credential_id": "first"}),
         ("POST", "/volunteers/desktop/credentials", {"credential_id": "second"}),

@@ -46,6 +46,7 @@ from nobleflow.protocol.ledger import (
     RevokeWorker,
     SelfDealingPair,
     WithdrawEarnings,
+    WorkerAccount,
     WorkerAccountList,
 )
 
@@ -110,6 +111,8 @@ def revoke_volunteer(
     if not force:
         typer.confirm(f"Revoke {worker_id=} permanently?", abort=True, err=True)
     ledger.execute(RevokeWorker(worker_id))
+    if ledger.execute(GetWorkerAccounts([worker_id])).accounts == [WorkerAccount(worker_id)]:
+        typer.echo(f"warning: {worker_id=} was never paid or replaced, so check that you meant this id", err=True)
     confirm_revocation(admin, ("worker", worker_id, ""))
     print_record({"worker_id": worker_id, "is_revoked": True}, as_json=as_json)
 

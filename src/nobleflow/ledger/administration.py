@@ -16,6 +16,7 @@ from nobleflow.protocol.ledger import (
     GetWallets,
     Identifier,
     KeyInfo,
+    ListReceipts,
     OperationError,
     WithdrawEarnings,
 )
@@ -54,7 +55,12 @@ async def find_key(client: LedgerClient, wallet_id: str, key_id: str, timeout_se
     """Raise LedgerError for an unknown key. Return None if the ledger has no log, and so cannot know."""
     if not await client.supports_operation(FindKey, timeout_seconds):
         return None
-    return next(iter((await client.execute(FindKey(wallet_id, key_id), timeout_seconds)).keys), None)
+    page = await client.execute(FindKey(wallet_id, key_id), timeout_seconds)
+    if not page.is_known:
+        search = ListReceipts(wallet_id, limit=1, key_id=key_id)
+        if not (await client.execute(search, timeout_seconds)).receipts:
+            raise LedgerError(OperationError("not_found", f"{wallet_id=} has no {key_id=}, and no receipt names it"))
+    return page.keys[0] if page.keys else None
 
 
 async def pay_out_earnings(

@@ -12,7 +12,13 @@ from typing import NamedTuple, Self
 import aiohttp
 import msgspec
 
-from nobleflow.ledger.client import BULK_TIMEOUT_SECONDS, LEDGER_SERVICE, LedgerClient, LedgerUnavailableError
+from nobleflow.ledger.client import (
+    BULK_TIMEOUT_SECONDS,
+    LEDGER_SERVICE,
+    LedgerClient,
+    LedgerError,
+    LedgerUnavailableError,
+)
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.localcluster.config import ClusterConfig, Options
@@ -164,7 +170,8 @@ class LocalCluster:
         wallet_id = wallet_id or f"wallet-{uuid.uuid4().hex[:12]}"
         await self.ledger_client.create_wallets([wallet_id], balance)
         if await self.ledger_client.supports_operation(CreateKey, BULK_TIMEOUT_SECONDS):
-            await self.ledger_client.execute(CreateKey(wallet_id, "default"), BULK_TIMEOUT_SECONDS)
+            with contextlib.suppress(LedgerError):  # An existing wallet's key may be revoked.
+                await self.ledger_client.execute(CreateKey(wallet_id, "default"), BULK_TIMEOUT_SECONDS)
         return Wallet(wallet_id, sign_api_key(self.secrets, wallet_id, "default"))
 
     async def add_worker(

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from nobleflow.localcluster import PortAllocator
+from tests.integration.ledger.services import Service
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER, Client, Database, run_ledger
 
@@ -46,6 +47,12 @@ async def ledger(database: Database, allocate_port: Callable[..., int]) -> Async
     async with run_ledger(database.create_storage(), allocate_port()) as client:
         await client.create_wallets(["alice"], 100)
         yield client
+
+
+@pytest.fixture
+async def start_service():
+    with contextlib.ExitStack() as stack:
+        yield lambda database: Service(stack.enter_context(contextlib.closing(database.create_storage())))
 
 
 @pytest.fixture(autouse=True)

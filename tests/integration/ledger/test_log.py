@@ -14,16 +14,14 @@ import pytest
 
 from benchmarks.ledger_throughput import require_standbys, run_standby
 from nobleflow.ledger.log import cache, layout, reports, storage
-from nobleflow.ledger.metadata.version_rules import VERSION_SUBJECT, store_version
 from nobleflow.ledger.service.retention import delete_expired_partitions
-from nobleflow.ledger.service.scans import Scanner
-from nobleflow.ledger.service.transactions import LocalWriter
-from nobleflow.ledger.state import StateKeys, get_partition_time
-from nobleflow.ledger.storage.interface import ALL_SHARDS, StandbyError, StorageUnavailableError
+from nobleflow.ledger.state import get_partition_time
+from nobleflow.ledger.storage.interface import StandbyError, StorageUnavailableError
 from nobleflow.ledger.storage.sqlite import FILE_NAMES
 from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.identifiers import decode_receipt, parse_receipt
 from tests.integration.ledger.refund_histories import build_attempt, generate_refund_operations
+from tests.integration.ledger.services import raise_version, start_log
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER, Database, build_reserve, create_segment_id
 from tests.support.integration.ledger_scenarios import (
@@ -35,47 +33,6 @@ from tests.support.integration.ledger_scenarios import (
 with_log = pytest.mark.parametrize("database", ["sqlite-log", "postgres-log"], indirect=True)
 
 
-class Service:
-    """Opens the storage again after an error, and repeats the call, as the service and its clients do."""
-
-    def __init__(self, ledger_storage):
-        self.storage, self.failure_count = ledger_storage, 0
-        self._writer, self._is_open = LocalWriter(ledger_storage), False
-
-    async def call(self, function, *arguments):
-        for _ in range(5):
-            try:
-                if not self._is_open:
-                    await self._writer.open()
-                    self._is_open = True
-                if self.storage.damage.needs_comparison.is_set():
-                    self.storage.damage.needs_comparison.clear()
-                    await self.storage.compare_copies()
-                return await function(*arguments)
-            except StorageUnavailableError as error:
-                self._is_open, self.failure_count, last_error = False, self.failure_count + 1, error
-        raise last_error
-
-    async def commit(self, *operations):
-        return (await self.call(self._writer.commit_transaction, list(operations), ALL_SHARDS)).results
-
-    async def scan(self, operation):
-        return await self.call(Scanner(self.storage).run_scan, operation)
-
-    async def set_totals(self, **values):
-        def set_values(state):
-            for name, value in values.items():
-                setattr(state.totals, name, value)
-
-        await self.call(self.storage.run_transaction, StateKeys(), set_values)
-
-
-@pytest.fixture
-async def start_service():
-    with contextlib.ExitStack() as stack:
-        yield lambda database: Service(stack.enter_context(contextlib.closing(database.create_storage())))
-
-
 @pytest.fixture(autouse=True)
 def shorten_log(monkeypatch):
     """A few hundred batches then store, evict and reload pages, and delete batches."""
@@ -83,19 +40,6 @@ def shorten_log(monkeypatch):
     monkeypatch.setattr(cache, "SPARE_BATCH_COUNT", 3)
     monkeypatch.setattr(cache, "MAX_CLEAN_ROWS", 100)
     monkeypatch.setattr(cache, "PAGE_COST_BYTES", 100)
-
-
-async def raise_version(service):
-    keys = StateKeys(fence_subjects={VERSION_SUBJECT})
-    await service.call(service.storage.run_transaction, keys, lambda state: store_version(state, 2))
-
-
-async def start_log(start_service, database):
-    await raise_version(start_service(database))
-    service = start_service(database)
-    await service.commit(protocol.CreateWallets(["alice"], 10**6))
-    assert service.storage.tables.has_log
-    return service
 
 
 def generate_history(random):

@@ -183,7 +183,8 @@ def test_closed_keys_of_one_second_share_a_page_of_the_log():
     assert (len(keys.receipts), len({locate_receipt(receipt)[0] for receipt in keys.receipts})) == (500, 1)
 
 
-async def test_closed_keys_of_one_second_stay_distinct(ledger):
+async def test_closed_keys_of_one_second_stay_distinct(ledger, monkeypatch):
+    monkeypatch.setattr("nobleflow.ledger.wallets.idempotency_rules.UNKNOWN_CLOSE_BURST", 600)
     closed_at, keys = int(time.time()), [f"key-{index}" for index in range(1200)]
     await asyncio.gather(*(ledger.execute(CloseIdempotencyKey("alice", key, closed_at)) for key in keys[:600]))
     results = await asyncio.gather(*(ledger.execute(FindIdempotencyKey("alice", key, b"hash")) for key in keys))

@@ -42,6 +42,7 @@ class ScriptedWorker:
         self.worker_id = f"scripted-{number}"
         self.jobs: dict[str, Job] = {}
         self.received_frames: list[frames.RouterFrame] = []
+        self.model_name = SIMULATED_MODEL.name
         self.is_generating = True
         """False is a hang: heartbeats continue."""
         self.is_frozen = False
@@ -106,7 +107,7 @@ class ScriptedWorker:
             while True:
                 await self.send_frame(frames.Claim(receipt, epoch))
                 result = await self.wait_for_frame(frames.ClaimResult)
-                if result.status != "pending":
+                if result.receipt == receipt and result.status != "pending":
                     return result.status, result.amount
                 await asyncio.sleep(0.2)
 
@@ -142,7 +143,7 @@ class ScriptedWorker:
         await self.send_frame(
             frames.Hello(
                 frames.PROTOCOL_VERSION,
-                model.name,
+                self.model_name,
                 model.fingerprint,
                 self._slot_count,
                 *speeds,

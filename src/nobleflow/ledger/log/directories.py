@@ -2,18 +2,14 @@
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.storage import LogStorage
-from nobleflow.ledger.log.usage import compute_usage
 from nobleflow.ledger.metadata.revocation_rules import format_key_subject
+from nobleflow.ledger.wallets.key_rules import describe_key
 from nobleflow.ledger.wallets.transfer_rules import describe_wallet
-from nobleflow.protocol.keys import NO_LIMITS, KeyAccount
+from nobleflow.protocol.keys import KeyAccount
 from nobleflow.protocol.ledger import (
-    FindKey,
-    GetUsage,
-    KeyInfo,
     KeyPage,
     ListKeys,
     ListWallets,
-    OperationError,
     WalletPage,
 )
 
@@ -34,19 +30,6 @@ async def list_keys(log: LogStorage, operation: ListKeys) -> KeyPage:
     return await _describe_keys(log, list(map(layout.decode_api_key, values)))
 
 
-async def find_key(log: LogStorage, operation: FindKey) -> KeyPage | OperationError:
-    await log.import_tables()
-    wallet_id, key_id = operation.wallet_id, operation.key_id
-    wallet, key = await log.read_values([layout.locate_wallet(wallet_id), layout.locate_api_key(wallet_id, key_id)])
-    if wallet is None:
-        return OperationError("not_found", f"{wallet_id=} does not exist")
-    page = await _describe_keys(log, [layout.decode_api_key(key) if key else KeyAccount(wallet_id, key_id, 0)])
-    is_known = key or page.keys[0].is_revoked or not layout.decode_wallet(wallet).has_only_registered_keys
-    if is_known or (await compute_usage(log, GetUsage(0, wallet_id=wallet_id, key_id=key_id, group_by=()))).rows:
-        return page
-    return OperationError("not_found", f"{wallet_id=} has no {key_id=}: it was neither created nor charged here")
-
-
 async def _read_following_rows(
     log: LogStorage, bounds: tuple[bytes, bytes], after: layout.Location | None, limit: int, key_prefix: bytes = b""
 ) -> list[bytes]:
@@ -63,17 +46,4 @@ async def _describe_keys(log: LogStorage, keys: list[KeyAccount]) -> KeyPage:
     await log.import_tables()
     subjects = (format_key_subject(key.wallet_id, key.key_id) for key in keys)
     revocations = await log.read_values(list(map(layout.locate_revocation, subjects)))
-    return KeyPage(
-        [
-            KeyInfo(
-                key.wallet_id,
-                key.key_id,
-                key.created_at or None,
-                bool(revocation),
-                key.limits or NO_LIMITS,
-                spent=key.charged - key.refunded if key.limits else None,
-                reserved=key.reserved if key.limits else None,
-            )
-            for key, revocation in zip(keys, revocations, strict=True)
-        ]
-    )
+    return KeyPage([describe_key(key, is_revoked=bool(row)) for key, row in zip(keys, revocations, strict=True)])

@@ -84,6 +84,7 @@ async def list_page_receipts(
                     record.state in states
                     and operation.wallet_id in (None, record.wallet_id)
                     and operation.worker_id in (None, record.worker_id)
+                    and operation.key_id in (None, record.key_id)
                     and entry[0] >= operation.since
                     and (before is None or entry[:2] < before)
                 ):

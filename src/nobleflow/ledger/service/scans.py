@@ -27,9 +27,7 @@ from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from nobleflow.protocol.ledger import (
     NEEDS_LOG_MESSAGE,
     Audit,
-    FindKey,
     GetUsage,
-    KeyPage,
     ListKeys,
     ListReceipts,
     ListSelfDealing,
@@ -88,8 +86,6 @@ class Scanner:
                 )
             case Audit():
                 return await self._find_unrepaired_damage() or await (audit_log(log) if log else audit_ledger(storage))
-            case FindKey() if not log:
-                return KeyPage([])
             case _ if not log:
                 return OperationError("invalid", f"usage and the lists of wallets and keys {NEEDS_LOG_MESSAGE}")
             case _:
@@ -115,8 +111,6 @@ async def _scan_log(log: LogStorage, operation: LogScanOperation) -> Result:
             return await directories.list_wallets(log, operation)
         case ListKeys():
             return await directories.list_keys(log, operation)
-        case FindKey():
-            return await directories.find_key(log, operation)
         case GetUsage():
             return await compute_usage(log, operation)
 
@@ -125,7 +119,11 @@ async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> Rec
     """Only the primary key has an index, and its order is that of the segments. So its page gives a range to sort."""
     states = "'reserved'" if operation.only_open else "'reserved', 'settled'"
     selection = f"SELECT list_time, {RECEIPT_COLUMNS} FROM all_receipts WHERE state IN ({states})"
-    filters: dict[str, object] = {"wallet_id =": operation.wallet_id, "worker_id =": operation.worker_id}
+    filters: dict[str, object] = {
+        "wallet_id =": operation.wallet_id,
+        "worker_id =": operation.worker_id,
+        "key_id =": operation.key_id,
+    }
     log, before_key = get_log(storage), None
     if operation.before:
         before = decode_receipt(operation.before)

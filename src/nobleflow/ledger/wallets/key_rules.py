@@ -2,15 +2,27 @@
 
 from msgspec.structs import replace
 
+from nobleflow.ledger.metadata.revocation_rules import format_key_subject
 from nobleflow.ledger.state import LedgerState, ReceiptRecord
 from nobleflow.protocol.keys import NO_LIMITS, KeyAccount, KeyLimits
-from nobleflow.protocol.ledger import NEEDS_LOG_MESSAGE, CountResult, CreateKey, OperationError, SetKeyLimits
+from nobleflow.protocol.ledger import (
+    NEEDS_LOG_MESSAGE,
+    CountResult,
+    CreateKey,
+    FindKey,
+    KeyInfo,
+    KeyPage,
+    OperationError,
+    SetKeyLimits,
+)
 
 
 def create_key(state: LedgerState, operation: CreateKey) -> CountResult | OperationError:
     key_id = operation.key_id
     if operation.wallet_id not in state.wallets:
         return OperationError("not_found", f"wallet_id={operation.wallet_id!r} does not exist")
+    if format_key_subject(operation.wallet_id, key_id) in state.revocation_subjects:
+        return OperationError("conflict", f"{key_id=} is revoked permanently")
     if key := state.keys.get((operation.wallet_id, key_id)):
         if operation.limits not in (NO_LIMITS, key.limits):
             return OperationError("conflict", f"{key_id=} exists with other limits")
@@ -28,6 +40,24 @@ def set_key_limits(state: LedgerState, operation: CreateKey | SetKeyLimits) -> C
     if key.limits or operation.limits != NO_LIMITS:
         _replace_limits(state, key, operation.limits)
     return CountResult(1)
+
+
+def find_api_key(state: LedgerState, operation: FindKey) -> KeyPage | OperationError:
+    wallet_id, key_id = name = operation.wallet_id, operation.key_id
+    if (wallet := state.wallets.get(wallet_id)) is None:
+        return OperationError("not_found", f"{wallet_id=} does not exist")
+    if not state.has_log:
+        return KeyPage([])
+    key, is_revoked = state.keys.get(name), format_key_subject(*name) in state.revocation_subjects
+    info = describe_key(key or KeyAccount(wallet_id, key_id, 0), is_revoked=is_revoked)
+    return KeyPage([info], is_known=key is not None or is_revoked or not wallet.has_only_registered_keys)
+
+
+def describe_key(key: KeyAccount, *, is_revoked: bool) -> KeyInfo:
+    spent, reserved = (key.charged - key.refunded, key.reserved) if key.limits else (None, None)
+    return KeyInfo(
+        key.wallet_id, key.key_id, key.created_at or None, is_revoked, key.limits or NO_LIMITS, spent, reserved
+    )
 
 
 def find_limited_key(state: LedgerState, wallet_id: str, key_id: str | None) -> KeyAccount | None:
