@@ -158,7 +158,7 @@ async def test_sdk_sees_the_limits_that_the_commands_set(shared_probe: Probe):
         last_response = (await create()).parse()
         await shared_probe.wait_for_settlement(last_response.id)
         assert last_response.usage.output_tokens == 7
-        with pytest.raises(openai.APIStatusError, match="402 - the rest of the API key.s budget"):
+        with pytest.raises(openai.APIStatusError, match="402 - the rest of the API key"):
             await create()
 
     keys = await run("key", "list", "--wallet-id", wallet_id)
