@@ -60,8 +60,9 @@ async def _wait_until_ready(server: LlamaServer) -> None:
 
 @asynccontextmanager
 async def run_llama_cluster(
-    command: list[str], worker_count: int, **router_options: object
+    command: list[str], worker_count: int, *, spreads_workers: bool = False, **router_options: object
 ) -> AsyncIterator[LlamaCluster]:
+    """A warm standby must be a worker of the router process that leads its stream, so by default all use one router."""
     async with AsyncExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         servers = [await resources.enter_async_context(run_llama_server(command)) for _ in range(worker_count)]
@@ -71,9 +72,11 @@ async def run_llama_cluster(
         config = ClusterConfig(directory=directory / "cluster", router_options=router_options)
         cluster = await resources.enter_async_context(LocalCluster(config))
         servers_by_worker = {}
-        for server in servers:
-            # A warm standby must be a worker of the router process that leads its stream.
-            worker = await cluster.add_worker([0], {"llama_server": server.url, "model": MODEL, "no_discovery": True})
+        for index, server in enumerate(servers):
+            worker_options = {"llama_server": server.url, "model": MODEL} | (
+                {} if spreads_workers else {"no_discovery": True}
+            )
+            worker = await cluster.add_worker([index if spreads_workers else 0], worker_options)
             servers_by_worker[worker.node_id] = server
         client = await resources.enter_async_context(AsyncClient(cluster.router_urls[:1], cluster.api_key))
         yield LlamaCluster(cluster, client, servers_by_worker)

@@ -180,7 +180,7 @@ def print_fingerprint(
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
     from nobleflow.worker.llama_formats import detect_formats
-    from nobleflow.worker.llama_model import examine_model, export_vocabulary
+    from nobleflow.worker.llama_model import examine_model, export_vocabulary, hash_tool_prompts
     from nobleflow.worker.llama_probe import export_probe
     from nobleflow.worker.llama_sampling import export_sampling_defaults
     from nobleflow.worker.llama_weights import INSPECTION_ADVICE, WeightsVerifier
@@ -195,6 +195,7 @@ def print_fingerprint(
             sampling = await export_sampling_defaults(client, loaded_model.default_options, properties.context_tokens)
             fingerprint = identity.compute_fingerprint(properties.context_tokens)
             formats = await detect_formats(client, properties, is_reference=True)
+            tool_prompts = await hash_tool_prompts(client, properties, formats)
             vocabulary = await export_vocabulary(client, fingerprint, formats)
             probe = await export_probe(client, loaded_model.adapters, properties.context_tokens)
         path = (vocabulary_file or Path(f"{fingerprint}.vocabulary.json")).absolute()
@@ -209,7 +210,7 @@ def print_fingerprint(
             properties.context_tokens,
             vocabulary_file=str(path),
             reasoning=formats.reasoning,
-            fingerprint_parts=msgspec.structs.replace(parts, probe=probe),
+            fingerprint_parts=msgspec.structs.replace(parts, probe=probe, tool_prompts=tool_prompts),
             sampling=sampling,
             tool_format=formats.tool_format,
         )

@@ -89,6 +89,8 @@ class FingerprintParts(Struct, frozen=True):
     """The options of llama-server that change the model's output, with a hash in place of each path."""
     probe: ModelProbe | None = None
     """It is not part of the fingerprint. A worker uses it if it cannot inspect its server."""
+    tool_prompts: str = ""
+    """A hash of prompts with tools. A worker that declares another one serves the pool without GRAMMAR."""
 
 
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -123,6 +125,11 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 def compute_fingerprint_digest(fingerprint: str) -> bytes:
     return hashlib.sha256(fingerprint.encode()).digest()[:8]
+
+
+def encode_tool_prompts(tool_prompts: str) -> str:
+    """Return the capability with which a worker declares that part of its fingerprint."""
+    return f"tool_prompts={tool_prompts}"
 
 
 def encode_capability(capability: str) -> bytes:

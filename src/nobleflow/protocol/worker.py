@@ -16,10 +16,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from nobleflow.protocol.generation import (
+    GRAMMAR,
     ChatMessage,
     FingerprintParts,
     FinishReason,
     ModelConfig,
+    encode_tool_prompts,
 )
 
 PROTOCOL_VERSION = 2
@@ -408,6 +410,14 @@ def check_model(hello: Hello, models: Sequence[ModelConfig]) -> Rejected | None:
         return None
     message = f"model={hello.model!r} with fingerprint={hello.model_fingerprint!r} is not among {served}"
     return Rejected(message, is_permanent=True, served_models=list(map(_describe_model, models)))
+
+
+def check_capabilities(hello: Hello, models: Sequence[ModelConfig]) -> Hello:
+    """Remove GRAMMAR from a worker that renders tools otherwise than its model's reference server."""
+    parts = next((model.fingerprint_parts for model in models if model.name == hello.model), None)
+    if not parts or not parts.tool_prompts or encode_tool_prompts(parts.tool_prompts) in hello.capabilities:
+        return hello
+    return msgspec.structs.replace(hello, capabilities=tuple(name for name in hello.capabilities if name != GRAMMAR))
 
 
 def _describe_model(model: ModelConfig) -> ServedModel:

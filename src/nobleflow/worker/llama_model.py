@@ -28,7 +28,7 @@ from nobleflow.worker.llama_client import (
     LoraAdapter,
     ServerProperties,
 )
-from nobleflow.worker.llama_formats import AnswerFormats
+from nobleflow.worker.llama_formats import SAMPLE_TOOL_CONVERSATION, SAMPLE_TOOLS, AnswerFormats
 from nobleflow.worker.llama_options import LORA_OPTION, list_model_options
 from nobleflow.worker.llama_process import ServerProcess, find_server_process
 from nobleflow.worker.llama_sampling import get_default_options
@@ -192,6 +192,13 @@ async def _tokenize_sample(
     if _CLOCK_NAMES.search(properties.chat_template):
         prompt = _DATE_PARTS.sub("", prompt)
     return await client.tokenize(prompt)
+
+
+async def hash_tool_prompts(client: LlamaClient, properties: ServerProperties, formats: AnswerFormats) -> str:
+    """Cover what only grammars and tools depend on. The fingerprint itself stays that of earlier releases."""
+    conversations = (SAMPLE_TOOL_CONVERSATION[1:2], SAMPLE_TOOL_CONVERSATION) if formats.tool_format else ()
+    prompts = [await _tokenize_sample(client, properties, messages, SAMPLE_TOOLS) for messages in conversations]
+    return hashlib.sha256(msgspec.json.encode([prompts, list(formats.marker_tokens)])).hexdigest()[:16]
 
 
 async def export_vocabulary(client: LlamaClient, fingerprint: str, formats: AnswerFormats) -> VocabularyFile:

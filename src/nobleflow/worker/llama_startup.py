@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from random import Random
 
-from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work
+from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work, encode_tool_prompts
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.grammar_process import MatcherPool
 from nobleflow.worker.interface import GeneratorProfile
@@ -13,7 +13,7 @@ from nobleflow.worker.llama_candidates import CandidateSampler
 from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, LlamaServerError
 from nobleflow.worker.llama_formats import detect_formats
 from nobleflow.worker.llama_host_memory import HostMemory, UnsuitableDirectoryError, find_save_directory
-from nobleflow.worker.llama_model import LoadedModel
+from nobleflow.worker.llama_model import LoadedModel, hash_tool_prompts
 from nobleflow.worker.llama_sampling import ServerSampler, build_greedy_settings
 from nobleflow.worker.llama_slots import SlotLayout, SlotTable
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
@@ -43,7 +43,7 @@ async def create_llama_generator(
         raise LlamaServerError(f"--slots {slot_count} exceeds llama-server's total_slots={properties.total_slots}")
 
     formats = await detect_formats(client, properties, is_reference=False)
-    capabilities = (GRAMMAR,)
+    capabilities = GRAMMAR, encode_tool_prompts(await hash_tool_prompts(client, properties, formats))
     tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
     stop_token_ids = await client.list_stop_tokens(greedy_settings)
 

@@ -5,14 +5,16 @@ import json
 import psutil
 import pytest
 
-from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.generation import GRAMMAR, ChatMessage, GenerationRequest
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR, CallableTool, CallOptions, build_grammar
 from nobleflow.protocol.tools import FunctionCall, ToolCall, ToolFormat
-from nobleflow.protocol.worker import Refused, Stop
+from nobleflow.protocol.worker import Hello, Refused, Stop, check_capabilities
+from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 from nobleflow.worker import grammar_process
 from nobleflow.worker.llama_formats import detect_formats
 from tests.integration.llama.gguf_files import build_tool_template, get_token_id, write_model
 from tests.integration.llama.servers import generate_answer
+from tests.support.vocabularies import get_token_bytes
 from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import wait_for_answer
 
@@ -47,6 +49,17 @@ async def test_tool_format_is_detected(start_server, template, expected_format):
     client = (await start_server("--chat-template", template)).client
     formats = await detect_formats(client, await client.get_properties(), is_reference=True)
     assert (formats.tool_format, formats.marker_tokens) == (expected_format, {})
+
+
+async def test_worker_that_renders_tools_otherwise_serves_only_plain_requests(start_server, start_worker, tmp_path):
+    reference, other = await start_server(), await start_server("--chat-template-kwargs", '{"tool_header": "Tools"}')
+    entry = await reference.export_entry(tmp_path)
+    assert entry.tool_format == ToolFormat("hermes")
+    assert get_token_bytes(read_model_vocabulary(entry), CLOSING_ID) == b"</tool_call>"
+    for server, is_capable in ((reference, True), (other, False)):
+        [hello] = (await start_worker(server)).list_frames(Hello)
+        assert hello.model_fingerprint == entry.fingerprint
+        assert (GRAMMAR in check_capabilities(hello, [entry]).capabilities) == is_capable
 
 
 async def test_call_may_begin_with_a_control_token_and_free_text_may_end(start_server, start_worker):

@@ -21,6 +21,7 @@ from nobleflow.protocol.worker import (
     Move,
     Rejected,
     Welcome,
+    check_capabilities,
     check_model,
 )
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
@@ -151,6 +152,7 @@ class WorkerRegistry:
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
         now = self._context.clock.monotonic()
         pool = self._guest_pool if model_rejection else self.pools[self._pool_keys[hello.model]]
+        hello = check_capabilities(hello, self._models)
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
         pool.add_worker(session.worker, now)
         if model_rejection:
