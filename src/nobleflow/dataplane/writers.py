@@ -80,7 +80,7 @@ class WriterRow(TableRow):
     next_offset: Int32
     max_tokens: Int32
     context_end_offset: Int32
-    """If not 0, the model's context is full at this offset, which is less than `max_tokens`."""
+    """If not 0, the model's context is full or the reservation ends at this offset, which is less than `max_tokens`."""
     first_entry: Int32
     vocabulary_size: Int32
     matcher_index: Int32
@@ -205,6 +205,15 @@ def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, bou
     return WriterEvent.NONE.value
 
 
+@compile_helper
+def _find_violation(writer: WriterRow, token_ids: Words, start: int, end: int, boundaries: Words, now: float) -> int:
+    """Check a run of which only a part fits, without counting it. No part of an invalid run may be charged."""
+    token_count, empty_count, has_text = writer.epoch_token_count, writer.epoch_empty_token_count, writer.has_epoch_text
+    event = _check_tokens(writer, token_ids, start, end, boundaries, now)
+    writer.epoch_token_count, writer.epoch_empty_token_count, writer.has_epoch_text = token_count, empty_count, has_text
+    return event
+
+
 @compile_allocating_helper
 def _find_stop_token(
     writer: WriterRow, token_ids: Words, start: int, end: int, boundaries: Words, data: Bytes, patterns: Words
@@ -290,11 +299,14 @@ def _accept_runs(
         start, end = start + int(writer.next_offset - run.offset), run_end
         if start > end:
             continue
-        if writer.context_end_offset:
-            end = min(end, start + max(0, int(writer.context_end_offset - writer.next_offset)))
         deferred_count = _count_deferred_tokens(writer, end - start, now)
         end -= deferred_count
-        event = _check_tokens(writer, token_ids, start, end, boundaries, now)
+        event = WriterEvent.NONE.value
+        if 0 < writer.context_end_offset < writer.next_offset + end - start:
+            event = _find_violation(writer, token_ids, start, end, boundaries, now)
+            end = start + max(0, int(writer.context_end_offset - writer.next_offset))
+        if not event:
+            event = _check_tokens(writer, token_ids, start, end, boundaries, now)
         end_offset = writer.context_end_offset or writer.max_tokens
         if event == WriterEvent.EMPTY_ANSWER.value and writer.next_offset + end - start < end_offset:
             event, end = WriterEvent.NONE.value, start  # The next run finds a gap, so these tokens are sent again.

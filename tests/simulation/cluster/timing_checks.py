@@ -8,7 +8,7 @@ from typing import NamedTuple
 from nobleflow.streams.leader import subscriptions
 from nobleflow.worker.simulated import BATCH_COST_RATIO
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
-from tests.simulation.cluster.fault_log import ROUTERS
+from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
 from tests.simulation.cluster.responses import ChatResponse, NativeResponse, ResponsesApiResponse
 from tests.simulation.cluster.stream_checks import find_author
 from tests.simulation.cluster.workers import MAX_JITTER_SECONDS, Worker
@@ -48,6 +48,7 @@ def check_latency(cluster, stream, limit_seconds=inf):
     tick_seconds = sum(max(share * flush_seconds, cluster.min_flush_seconds) for share in TICK_SHARES)
     max_added_seconds = min(hold_seconds + tick_seconds + COMMIT_SECONDS, limit_seconds)
     emissions, checked_count = list_emissions(cluster, stream), 0
+    first_reserved_count = cluster.ledger.first_token_counts[stream.receipt]
     for response in stream.list_responses():
         for offset, arrived_at in _list_arrivals(stream, response):
             worker, emitted_at, is_assigned = emissions[offset]
@@ -63,6 +64,10 @@ def check_latency(cluster, stream, limit_seconds=inf):
                 is_assigned
                 and deadline < min(response.closed_at, response.paused_at)
                 and not cluster.fault_log.has_fault((ROUTERS, worker), calm_since, deadline)
+                # Only the tokens beyond a partial reservation depend on the ledger.
+                and not (
+                    offset >= first_reserved_count and cluster.fault_log.has_fault((LEDGER,), calm_since, deadline)
+                )
                 and not any(calm_since < time < deadline for time in worker.dial_times[1:])
             ):
                 latency_seconds = arrived_at - emitted_at

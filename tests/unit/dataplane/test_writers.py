@@ -84,6 +84,25 @@ def test_event_closes_the_writer(token_ids, finish_code, event, accepted_count):
     assert (len(stream.token_ids), stream.events) == (accepted_count, [event])
 
 
+@pytest.mark.parametrize(
+    ("token_ids", "event", "accepted_count"),
+    [
+        ([0] * 9, WriterEvent.CONTEXT_FULL, 5),
+        ([0] * 1001, WriterEvent.BEYOND_MAX_TOKENS, 0),
+        ([0] * 8 + [3], WriterEvent.UNKNOWN_TOKEN, 0),
+    ],
+)
+def test_run_is_cut_at_the_end_offset_only_if_all_of_it_is_valid(token_ids, event, accepted_count):
+    stream = Stream()
+    stream.row.context_end_offset = 5
+    stream.receive_run(0, token_ids)
+    assert (len(stream.token_ids), stream.row.epoch_token_count, stream.events) == (
+        accepted_count,
+        accepted_count,
+        [event],
+    )
+
+
 def test_tokens_up_to_every_limit_are_accepted():
     token_ids = [2] * EMPTY_TOKEN_ALLOWANCE + [0] * (BURST_TOKENS + 100 - EMPTY_TOKEN_ALLOWANCE)
     stream = Stream(max_tokens=len(token_ids))
