@@ -194,8 +194,9 @@ async def test_pause_lasts_until_the_last_program_ends(tmp_path) -> None:
 
 
 async def test_worker_commands_need_no_unix_module() -> None:
-    modules = "nobleflow.cli.worker, nobleflow.cli.chat, nobleflow.cli.operations, nobleflow.worker.llama_startup"
-    blocker = "import sys; sys.modules.update(dict.fromkeys(['fcntl', 'pwd', 'resource', 'uvloop']))"
+    modules = "nobleflow.cli.worker, nobleflow.cli.chat, nobleflow.cli.operations, nobleflow.worker.llama_managed"
+    # psutil chooses its own modules by the platform.
+    blocker = "import sys, psutil; sys.modules.update(dict.fromkeys(['fcntl', 'pwd', 'resource', 'uvloop']))"
     await run_program(sys.executable, "-c", f"{blocker}; import {modules}")
 
 
@@ -268,8 +269,9 @@ async def test_tls_is_verified_and_router_text_cannot_control_the_terminal(tmp_p
         (["--simulate"], "nfw.a\r\nHost: b", "NOBLEFLOW_WORKER_CREDENTIAL"),
         (["--simulate", "--router", "http://127.0.0.1:{port}"], CREDENTIAL, "expected ws://"),
         (["--llama-server", "http://127.0.0.1:{port}"], CREDENTIAL, "needs --model"),
-        ([], CREDENTIAL, "either --llama-server"),
-        (["--simulate", "--llama-server", "http://127.0.0.1:{port}"], CREDENTIAL, "either --llama-server"),
+        (["--model", "m", "--llama-server-program", "/missing"], CREDENTIAL, "install llama.cpp"),
+        ([], CREDENTIAL, "either --model"),
+        (["--simulate", "--llama-server", "http://127.0.0.1:{port}"], CREDENTIAL, "either --model"),
     ],
 )
 async def test_invalid_option_is_explained(arguments, credential, message, start_worker, allocate_port) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import logging
 import os
+import shutil
 import time
 from collections.abc import Awaitable, Iterator
 from contextlib import aclosing
@@ -45,13 +46,15 @@ CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
 LLAMA_API_KEY_VARIABLE = "NOBLEFLOW_LLAMA_API_KEY"
 
 SIMULATED_SLOT_COUNT = 4
+_CACHE_HOME = os.environ.get("XDG_CACHE_HOME") or os.environ.get("LOCALAPPDATA") or os.path.expanduser("~/.cache")
+DEFAULT_MODEL_DIR = Path(_CACHE_HOME, "nobleflow", "models")
 
 app = typer.Typer()
 
 
 _LLAMA_SERVER_OPTION = declare_option("llama-server", "URL of the llama.cpp server that runs the model.")
-_MODEL_OPTION = declare_option("model", "The name of that server's model at the routers.")
-_MODEL_FILE_OPTION = declare_option("model-file", "That server's GGUF file. Default: the path that it reports.")
+_MODEL_OPTION = declare_option("model", "The model's name at the routers.")
+_MODEL_FILE_OPTION = declare_option("model-file", "The model's GGUF file. Default: the server's, or a download.")
 _LLAMA_API_KEY_FILE_OPTION = declare_option(
     "llama-api-key-file", f"Holds the key of that server's --api-key. Default: ${LLAMA_API_KEY_VARIABLE}."
 )
@@ -72,7 +75,9 @@ def run_worker(
     ] = None,
     slots: Annotated[
         int | None,
-        declare_option("slots", "Answers at a time. Default: llama-server's; simulated, 4.", min=1, max=MAX_SLOTS),
+        declare_option(
+            "slots", "Answers at a time. Default: 2, or --llama-server's; simulated, 4.", min=1, max=MAX_SLOTS
+        ),
     ] = None,
     simulate: Annotated[bool, declare_option("simulate", "Write random words, for a test cluster.")] = False,
     prefill_tokens_per_second: Annotated[
@@ -98,6 +103,10 @@ def run_worker(
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
     llama_api_key_file: Annotated[Path | None, _LLAMA_API_KEY_FILE_OPTION] = None,
     trust_llama_server: Annotated[bool, _TRUST_LLAMA_SERVER_OPTION] = False,
+    model_dir: Annotated[Path, declare_option("model-dir", "Where downloaded models are kept.")] = DEFAULT_MODEL_DIR,
+    llama_server_program: Annotated[
+        str, declare_option("llama-server-program", "The program to run without --llama-server.")
+    ] = "llama-server",
     context_cache_mib: Annotated[
         int | None,
         declare_option("context-cache-mib", "Memory for saved contexts. Default: half of the free, up to 8192.", min=0),
@@ -127,6 +136,8 @@ def run_worker(
         print_event=print_event,
     )
 
+    cache_byte_count = context_cache_mib and context_cache_mib << 20
+
     async def serve_simulated_model() -> None:
         speeds = prefill_tokens_per_second, decode_tokens_per_second, prefill_chunk_tokens
         slot_count = slots or SIMULATED_SLOT_COUNT
@@ -148,21 +159,41 @@ def run_worker(
                 verifier,
                 model_file=model_file,
                 slot_count=slots,
-                cache_byte_count=context_cache_mib and context_cache_mib << 20,
+                cache_byte_count=cache_byte_count,
                 print_event=print_event,
             )
             await create_runner(back_end).run()
 
-    if simulate == (llama_server is not None):
-        raise ConfigError("give either --llama-server with --model, or --simulate to write random words")
-    if llama_server is None:
-        if model or model_file:
-            raise ConfigError("--model and --model-file need --llama-server")
-        asyncio.run(_report_errors(serve_simulated_model()))
-    elif not model:
+    async def serve_managed_model(program: str, model: str) -> None:
+        from nobleflow.worker.llama_managed import ManagedBackEnd
+        from nobleflow.worker.model_files import ModelStore
+
+        store = ModelStore(
+            model_dir / hashlib.sha256(model.encode()).hexdigest()[:16],
+            own_file=model_file,
+            allows_loopback=all(is_loopback(urlsplit(url).hostname or "") for url in router_urls),
+            print_event=print_event,
+        )
+        back_end = ManagedBackEnd(
+            program, model, store, slot_count=slots, cache_byte_count=cache_byte_count, print_event=print_event
+        )
+        await create_runner(back_end, stop_back_end=back_end.stop_server).run()
+
+    if llama_server and not (model or simulate):
         raise ConfigError("--llama-server needs --model, the name under which the routers offer it")
-    else:
+    if simulate and not (model or model_file or llama_server):
+        asyncio.run(_report_errors(serve_simulated_model()))
+    elif simulate or not model:
+        raise ConfigError("give either --model, or --simulate to write random words")
+    elif llama_server:
         asyncio.run(_report_errors(serve_llama_model(llama_server, model)))
+    elif program := shutil.which(llama_server_program):
+        asyncio.run(_report_errors(serve_managed_model(program, model)))
+    else:
+        raise ConfigError(
+            f"{llama_server_program=} is not found: install llama.cpp (https://github.com/ggml-org/llama.cpp), "
+            "or give the URL of a running server with --llama-server"
+        )
 
 
 @app.command("fingerprint")
@@ -175,12 +206,15 @@ def print_fingerprint(
     vocabulary_file: Annotated[
         Path | None, declare_option("vocabulary-file", "Where to write it. Default: FINGERPRINT.vocabulary.json.")
     ] = None,
+    download_url: Annotated[
+        str | None, declare_option("download-url", "The https:// URL of the GGUF file, from which workers get it.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
     from nobleflow.worker.llama_formats import detect_formats
-    from nobleflow.worker.llama_model import examine_model, export_vocabulary, hash_tool_prompts
+    from nobleflow.worker.llama_model import examine_model, export_source, export_vocabulary, hash_tool_prompts
     from nobleflow.worker.llama_probe import export_probe
     from nobleflow.worker.llama_sampling import export_sampling_defaults
     from nobleflow.worker.llama_weights import INSPECTION_ADVICE, WeightsVerifier
@@ -191,6 +225,7 @@ def print_fingerprint(
             loaded_model = await examine_model(client, model_file, verifier)
             if loaded_model.uncertainty and not trust_llama_server:
                 raise CommandError(f"{loaded_model.uncertainty}; {INSPECTION_ADVICE}, or give --trust-llama-server")
+            source = export_source(loaded_model, download_url) if download_url else None
             properties, identity = loaded_model.properties, loaded_model.identity
             sampling = await export_sampling_defaults(client, loaded_model.default_options, properties.context_tokens)
             fingerprint = identity.compute_fingerprint(properties.context_tokens)
@@ -213,6 +248,7 @@ def print_fingerprint(
             fingerprint_parts=msgspec.structs.replace(parts, probe=probe, tool_prompts=tool_prompts),
             sampling=sampling,
             tool_format=formats.tool_format,
+            source=source,
         )
         if as_json:
             print_json(config)

@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct, structs
 
+from nobleflow.protocol.model_source import ModelSource
 from nobleflow.protocol.prices import ModelPrice
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.sampling import REQUEST_SAMPLING_FIELDS, SamplerOptions, SamplingDefaults
@@ -118,6 +119,8 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     tool_format: ToolFormat | None = None
     """How the model writes tool calls. Without it, requests with tools are refused."""
     price: ModelPrice = ModelPrice()
+    source: ModelSource | None = None
+    """With it, a worker gets the model and runs llama-server by itself."""
 
     def compute_fingerprint_digest(self) -> bytes:
         return compute_fingerprint_digest(self.fingerprint)

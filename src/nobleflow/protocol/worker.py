@@ -23,6 +23,7 @@ from nobleflow.protocol.generation import (
     ModelConfig,
     encode_tool_prompts,
 )
+from nobleflow.protocol.model_source import ModelSource
 
 PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
@@ -321,6 +322,7 @@ class ServedModel(Frame):
     context_tokens: int
     """The value that `fingerprint` covers."""
     fingerprint_parts: FingerprintParts | None
+    source: ModelSource | None = None
 
 
 class Rejected(Frame, tag="rejected"):
@@ -422,7 +424,7 @@ def check_capabilities(hello: Hello, models: Sequence[ModelConfig]) -> Hello:
 
 def _describe_model(model: ModelConfig) -> ServedModel:
     parts = model.fingerprint_parts
-    return ServedModel(model.name, model.fingerprint, (parts or model).context_tokens, parts)
+    return ServedModel(model.name, model.fingerprint, (parts or model).context_tokens, parts, model.source)
 
 
 class _AnyHello(Frame, tag="hello"):

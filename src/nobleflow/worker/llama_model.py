@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 
 from nobleflow.protocol.generation import ChatMessage, FingerprintParts
+from nobleflow.protocol.model_source import ModelSource, select_server_options
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.gguf import list_shards, read_metadata
@@ -112,6 +113,7 @@ class LoadedModel:
 
     properties: ServerProperties
     process: ServerProcess | None
+    shards: list[Path]
     identity: ModelIdentity
     default_options: dict[str, Any]
     adapters: list[LoraAdapter]
@@ -155,7 +157,7 @@ async def examine_model(client: LlamaClient, model_file: Path | None, verifier: 
         uncertainty = "llama-server's process or its environment is not visible here, so its options are unknown"
     default_options = get_default_options(metadata)
     return LoadedModel(
-        properties, process, identity, default_options, adapters, file_watcher, has_hidden_options, uncertainty
+        properties, process, shards, identity, default_options, adapters, file_watcher, has_hidden_options, uncertainty
     )
 
 
@@ -199,6 +201,24 @@ async def hash_tool_prompts(client: LlamaClient, properties: ServerProperties, f
     conversations = (SAMPLE_TOOL_CONVERSATION[1:2], SAMPLE_TOOL_CONVERSATION) if formats.tool_format else ()
     prompts = [await _tokenize_sample(client, properties, messages, SAMPLE_TOOLS) for messages in conversations]
     return hashlib.sha256(msgspec.json.encode([prompts, list(formats.marker_tokens)])).hexdigest()[:16]
+
+
+def export_source(model: LoadedModel, url: str) -> ModelSource:
+    """Raise LlamaServerError if a worker could not start an equal server from the result."""
+    if model.process is None or len(model.shards) > 1:
+        raise LlamaServerError("--download-url needs a server whose process is visible, and whose model is one file")
+    options = select_server_options(model.process.arguments)
+    if model.process.list_values("--chat-template-file"):
+        options += ("--chat-template", model.properties.chat_template)
+    if names := {option.split()[0] for option in model.identity.model_options} - set(options):
+        raise LlamaServerError(
+            f"--download-url supports no adapters, control vectors or options from the environment: {sorted(names)}"
+        )
+    source = ModelSource(url, model.identity.file_digest.hexdigest(), model.shards[0].stat().st_size, options)
+    try:
+        return msgspec.convert(msgspec.to_builtins(source), ModelSource)
+    except msgspec.ValidationError as error:
+        raise LlamaServerError(f"download_url={url!r} must be an https:// URL without spaces") from error
 
 
 async def export_vocabulary(client: LlamaClient, fingerprint: str, formats: AnswerFormats) -> VocabularyFile:

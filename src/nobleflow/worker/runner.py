@@ -6,7 +6,7 @@ import signal
 import ssl
 import sys
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from random import Random
 from typing import TypeVar
@@ -66,7 +66,10 @@ class WorkerRunner:
         notice_seconds: float,
         pause_requests: PauseRequests,
         print_event: Callable[[Event], None],
+        stop_back_end: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        """`stop_back_end` frees what `create_generator` has acquired. With it, a pause ends the generator too."""
+        self._stop_back_end = stop_back_end
         self._back_end = back_end
         self._credentials = credentials
         self._dialer = WebSocketDialer(credentials.credential, ssl_context)
@@ -105,20 +108,28 @@ class WorkerRunner:
                 self._is_waiting = True
                 await asyncio.sleep(BACK_END_RETRY_SECONDS)
 
-    async def _run_back_end(self) -> None:
-        if (generator := await self._run_until_signal(self._back_end.create_generator())) is None:
-            return
-        self._is_waiting = False
-        async with asyncio.TaskGroup() as tasks:
-            generator_task = tasks.create_task(self._back_end.run_generator())
-            while not self._signal_count:
-                await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_agent(generator))
-            generator_task.cancel()
+    @property
+    def _must_stop_back_end(self) -> bool:
+        return self._signal_count > 0 or (self._stop_back_end is not None and self._pause_requests.is_paused)
 
-    async def _run_until_signal(self, work: Coroutine[object, object, Result]) -> Result | None:
+    async def _run_back_end(self) -> None:
+        try:
+            if (generator := await self._run_until_stop(self._back_end.create_generator())) is None:
+                return
+            self._is_waiting = False
+            async with asyncio.TaskGroup() as tasks:
+                generator_task = tasks.create_task(self._back_end.run_generator())
+                while not self._must_stop_back_end:
+                    await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_agent(generator))
+                generator_task.cancel()
+        finally:
+            if self._stop_back_end:
+                await self._stop_back_end()
+
+    async def _run_until_stop(self, work: Coroutine[object, object, Result]) -> Result | None:
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(work)
-            while not (task.done() or self._signal_count):
+            while not (task.done() or self._must_stop_back_end):
                 await asyncio.wait([task], timeout=POLL_INTERVAL_SECONDS)
             return None if task.cancel() else task.result()
 
@@ -162,7 +173,7 @@ class WorkerRunner:
         """Raise `error` unless another agent can do better."""
         models, self._observer.served_models, self._observer.rejection_message = self._observer.served_models, [], None
         if models:
-            if await self._run_until_signal(self._back_end.adapt_generator(models)) is False:
+            if await self._run_until_stop(self._back_end.adapt_generator(models)) is False:
                 raise error
         # After a change of the credential, either may be the refused one. The next agent finds out.
         elif self._dialer.credential == first_credential:

@@ -1,5 +1,6 @@
 """What a volunteer sees: one event for each change, and running totals."""
 
+import shlex
 from collections.abc import Callable
 
 from msgspec import Struct
@@ -124,6 +125,25 @@ class Probing(Event, tag="probing"):
 
     def describe(self) -> str:
         return f"Comparing llama-server's output with the reference server's, because {self.reason}."
+
+
+class Downloading(Event, tag="downloading"):
+    url: str
+    received_byte_count: int
+    byte_count: int
+
+    def describe(self) -> str:
+        share = self.received_byte_count / self.byte_count
+        return (
+            f"Downloading [{'#' * int(20 * share):.<20}] {share:.0%} of {self.byte_count >> 20:,} MiB from {self.url}"
+        )
+
+
+class ServerStarting(Event, tag="server_starting"):
+    command: list[str]
+
+    def describe(self) -> str:
+        return f"Starting {shlex.join(self.command)}"
 
 
 class Waiting(Event, tag="waiting"):
