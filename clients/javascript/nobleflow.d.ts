@@ -1,6 +1,13 @@
+export interface Message {
+  role: "system" | "user" | "assistant" | "tool";
+  content: string;
+  tool_calls?: { id: string; type: "function"; function: { name: string; arguments: string } }[];
+  tool_call_id?: string;
+}
+
 export interface StreamRequest {
   model: string;
-  messages?: { role: "system" | "user" | "assistant"; content: string }[];
+  messages?: Message[];
   prompt_token_ids?: number[];
   max_tokens?: number;
   background?: boolean;
@@ -13,6 +20,11 @@ export interface StreamRequest {
   frequency_penalty?: number;
   presence_penalty?: number;
   service_tier?: string;
+  /** These four are as in OpenAI's Chat Completions. */
+  response_format?: object;
+  tools?: object[];
+  tool_choice?: string | object;
+  parallel_tool_calls?: boolean;
 }
 
 export interface Tokens {
@@ -72,6 +84,7 @@ export class NobleflowClient {
   resumeStream(receipt: string, options?: { after?: number; signal?: AbortSignal }): Stream;
   cancelStream(receipt: string): Promise<{ receipt: string; token_count: number; reason?: Done["reason"] }>;
   withdrawRequest(idempotencyKey: string): Promise<void>;
+  getMessage(receipt: string): Promise<Message & { reasoning_content?: string }>;
   getAssignments(receipt: string): Promise<Assignment[]>;
   getReceipt(receipt: string): Promise<Receipt>;
   addRouterUrls(routerUrls: string | string[]): void;

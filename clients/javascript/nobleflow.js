@@ -88,6 +88,11 @@ export class NobleflowClient {
     await this.#fetchDocument("/v1/streams/close", buildCloseOptions(idempotencyKey), CANCELLATION_HEDGE_AFTER_MS);
   }
 
+  /** Returns the answer of a stream that has ended, with its tool calls. */
+  getMessage(receipt) {
+    return this.fetchJson(`/v1/streams/${encodeURIComponent(receipt)}/message`);
+  }
+
   async getAssignments(receipt) {
     return (await this.fetchJson(`/v1/streams/${encodeURIComponent(receipt)}/assignments`)).assignments;
   }

@@ -82,7 +82,7 @@ async def test_only_the_workers_count_makes_a_prompt_overflow(start_probe: Probe
 async def test_optional_tools_are_ignored_only_if_the_model_says_so(
     start_probe: ProbeFactory, ignore_optional_tools: bool
 ) -> None:
-    model = msgspec.to_builtins(SIMULATED_MODEL) | {"ignore_optional_tools": ignore_optional_tools}
+    model = msgspec.to_builtins(SIMULATED_MODEL) | {"ignore_optional_tools": ignore_optional_tools, "tool_format": None}
     probe = await start_probe(worker_count=2, router_options={"models": json.dumps([model]), "simulate": []})
     # Open WebUI 0.12.4 sends its built-in tools in these forms, without a tool_choice.
     function = {"name": "get_current_timestamp", "parameters": {"type": "object", "properties": {}}}
@@ -93,7 +93,7 @@ async def test_optional_tools_are_ignored_only_if_the_model_says_so(
             partial(sdk.chat.completions.create, messages=messages, tools=chat_tools, max_tokens=5),
             partial(sdk.responses.create, input=messages, tools=response_tools, max_output_tokens=5),
         ):
-            with pytest.raises(openai.BadRequestError, match="tool_choice"):
+            with pytest.raises(openai.BadRequestError, match="has no tool_format"):
                 await create(model=model["name"], tool_choice="required")
             if ignore_optional_tools:
                 assert [event async for event in await create(model=model["name"], stream=True)]

@@ -98,6 +98,10 @@ _OPERATIONS = (
         json_type=client_api.AssignmentList, security=_STREAM_SECURITY,
     ),
     _Operation(
+        "get", "/v1/streams/{receipt}/message", "getMessage", "Get an ended answer with its tool calls",
+        (400, *_READ_ERRORS), json_type=client_api.AnswerMessage, security=_STREAM_SECURITY,
+    ),
+    _Operation(
         "get", "/v1/receipts/{receipt}", "getReceipt", "Get a reservation and its settlement", (401, 404, 503),
         json_type=client_api.Receipt,
     ),

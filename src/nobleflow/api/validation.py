@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Raw, Struct
+from msgspec import Meta, Raw
 
+from nobleflow.api.constraints import CallFormat, Constraints, ToolOptions, convert_tool_messages, has_tool_messages
 from nobleflow.api.context import ApiContext
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.routing import Request
@@ -22,8 +23,8 @@ from nobleflow.protocol.generation import (
     ModelConfig,
     TokenId,
 )
-from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from nobleflow.protocol.ledger import FindIdempotencyKey
+from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.sampling import Probability, TopK
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.usage import build_user_label
@@ -56,7 +57,7 @@ class ContextLengthError(RequestError):
         self.context_tokens = context_tokens
 
 
-class GenerationOptions(Struct, kw_only=True, forbid_unknown_fields=True):
+class GenerationOptions(ToolOptions, kw_only=True, forbid_unknown_fields=True):
     """The fields that all encodings share. An unknown field is an error, because a mistyped limit costs money."""
 
     model: str
@@ -112,13 +113,14 @@ class ParsedRequest:
         is_background: bool = False,
         idempotency_key: str | None,
         attributes: bytes = b"",
-        is_json: bool = False,
+        constraints: Constraints | None = None,
         other_fields: Sequence[object] = (),
     ) -> None:
         """`other_fields` are whatever else distinguishes two requests."""
         packed_token_ids, token_id_count = _pack_prompt_token_ids(prompt_token_ids)
         self._token_id_count: int | None = token_id_count
         self._max_tokens = max_tokens
+        self._constraints = constraints
         self._generation_request = GenerationRequest(
             messages=messages,
             prompt_token_ids=packed_token_ids,  # type: ignore[arg-type]  # It encodes as the list would.
@@ -131,13 +133,13 @@ class ParsedRequest:
             presence_penalty=options.presence_penalty,
             min_p=options.min_p,
             repetition_penalty=options.repetition_penalty,
-            grammar=JSON_OBJECT_GRAMMAR if is_json else None,
         )
         encoded_request = _encode_msgpack(self._generation_request)
         stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
         request_hash = b""
         if idempotency_key is not None:
             # The parsed request is hashed, so key order and white space in the body do not cause a conflict.
+            other_fields = [*other_fields, *(constraints.list_hashed_fields() if constraints else ())]
             fields = (options.model, encoded_request, max_tokens, is_background, stop, attributes, *other_fields)
             request_hash = hashlib.sha256(_encode_msgpack(fields)).digest()[:16]
         self.new_stream = NewStream(
@@ -156,7 +158,6 @@ class ParsedRequest:
             request_hash=request_hash,
             attributes=attributes,
             user=build_user_label(options.user or options.safety_identifier),
-            required_capability=GRAMMAR if is_json else "",
         )
         """Until `apply_model`, it can only rejoin a stream."""
 
@@ -165,16 +166,34 @@ class ParsedRequest:
             self._generation_request = msgspec.structs.replace(self._generation_request, messages=messages)
             self.new_stream.generation_request = _encode_msgpack(self._generation_request)
 
+    async def apply_constraints(
+        self, context: ApiContext, model: ModelConfig, reasoning: ReasoningFormat | None
+    ) -> CallFormat | None:
+        """Add the grammar and the tools, or raise RequestError. It precedes `apply_model`."""
+        request, new_stream, constraints = self._generation_request, self.new_stream, self._constraints
+        if request.messages and has_tool_messages(request.messages):
+            self.replace_messages(convert_tool_messages(model, request.messages))
+            new_stream.required_capability = GRAMMAR
+        if constraints is None or (task := constraints.apply_model(model, reasoning)) is None:
+            return None
+        if request.ignore_eos:
+            parameter = task.schema.parameter if task.schema else "tools"
+            raise RequestError("invalid", f"ignore_eos cannot be combined with {parameter}", parameter)
+        if task.tools and not request.messages:
+            raise RequestError("invalid", "tools require messages, because the chat template describes them", "tools")
+        compilation = await context.grammar_compiler.compile_grammar(new_stream.wallet_id, task)
+        request = self._generation_request = msgspec.structs.replace(
+            self._generation_request, grammar=compilation.grammar, tools=constraints.encode_tools()
+        )
+        new_stream.generation_request = _encode_msgpack(request)
+        new_stream.required_capability, new_stream.has_expensive_grammar = GRAMMAR, compilation.is_expensive
+        return CallFormat(task.tool_format, has_free_text=task.schema is None) if task.tool_format else None
+
     def apply_model(self, model: ModelConfig) -> None:
         """Set the token limits and the sampling defaults, or raise RequestError if the request does not fit `model`."""
-        if self._generation_request.grammar and model.reasoning and model.reasoning.is_open:
-            message = (
-                f"json_object is not supported, because every answer of model={model.name!r} begins with reasoning"
-            )
-            raise RequestError("invalid", message, "model")
-        if any(message.tool_calls or message.role == "tool" for message in self._generation_request.messages or ()):
-            raise RequestError("invalid", f"model={model.name!r} does not support tool messages", "messages")
         min_token_count, estimate = _count_prompt_tokens(self._generation_request.messages, self._token_id_count)
+        if self.new_stream.required_capability:
+            estimate += self._generation_request.count_tool_bytes() // _BYTES_PER_TOKEN_ESTIMATE
         self.new_stream.max_tokens = _choose_max_tokens(model, min_token_count, self._max_tokens)
         self.new_stream.prompt_token_estimate = min(estimate, model.context_tokens)
         self.new_stream.context_tokens = model.context_tokens

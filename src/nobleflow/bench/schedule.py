@@ -53,6 +53,7 @@ REQUEST_DTYPE = np.dtype(
         ("flood_number", "u1"),
         ("reuses_connection", "?"),
         ("is_priority", "?"),
+        ("is_constrained", "?"),
         ("conversation_index", "u4"),
         ("turn_index", "u4"),
         ("has_next_turn", "?"),
@@ -82,6 +83,7 @@ class RequestPlan(NamedTuple):
     flood_number: int
     reuses_connection: bool
     is_priority: bool
+    is_constrained: bool
     conversation_index: int
     turn_index: int
     has_next_turn: bool
@@ -230,6 +232,8 @@ def _draw_clients(generator: Generator, clients: Clients, rows: NDArray[Any]) ->
     rows["resets"] = generator.random(count) < 0.5
     rows["reuses_connection"] = generator.random(count) < clients.connection_reuse_share
     rows["is_priority"] = generator.random(count) < clients.priority_share
+    if clients.constrained_share:
+        rows["is_constrained"] = generator.random(count) < clients.constrained_share
 
 
 def _draw_flood_requests(workload: Workload, scale: float, flood: Flood) -> NDArray[Any]:

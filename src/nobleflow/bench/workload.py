@@ -132,6 +132,7 @@ class Clients(Section, frozen=True):
     router_choice: Literal["random", "wallet_hash"] = "random"
     connection_reuse_share: Share = 0.0
     priority_share: Share = 0.0
+    constrained_share: Share = 0.0
 
     def __post_init__(self) -> None:
         total = self.duplicate_share + self.resume_share + self.abandon_share + self.cancel_share + self.slow_share

@@ -22,6 +22,7 @@ from nobleflow.client.failover import (
 from nobleflow.client.inherited_sockets import create_socket
 from nobleflow.client.stream import AsyncStream
 from nobleflow.protocol.client_api import (
+    AnswerMessage,
     Assignment,
     AssignmentList,
     Cancellation,
@@ -112,6 +113,10 @@ class AsyncClient:
     async def get_assignments(self, receipt: str) -> list[Assignment]:
         path = f"/v1/streams/{quote(receipt, safe='')}/assignments"
         return (await self._fetch("GET", path, AssignmentList)).assignments
+
+    async def get_message(self, receipt: str) -> AnswerMessage:
+        """Return the answer of a stream that has ended, with its tool calls."""
+        return await self._fetch("GET", f"/v1/streams/{quote(receipt, safe='')}/message", AnswerMessage)
 
     async def get_receipt(self, receipt: str) -> Receipt:
         return await self._fetch("GET", f"/v1/receipts/{quote(receipt, safe='')}", Receipt)

@@ -16,7 +16,7 @@ from nobleflow.client.failover import (
 )
 from nobleflow.client.loop_thread import LoopThread
 from nobleflow.client.stream import AsyncStream
-from nobleflow.protocol.client_api import Assignment, Done, Receipt, StreamRequest, Tokens, Wallet
+from nobleflow.protocol.client_api import AnswerMessage, Assignment, Done, Receipt, StreamRequest, Tokens, Wallet
 
 
 class Stream(Iterator[Tokens]):
@@ -172,6 +172,9 @@ class Client:
 
     def get_assignments(self, receipt: str) -> list[Assignment]:
         return self._thread.run_operation(self._client.get_assignments(receipt))
+
+    def get_message(self, receipt: str) -> AnswerMessage:
+        return self._thread.run_operation(self._client.get_message(receipt))
 
     def get_receipt(self, receipt: str) -> Receipt:
         return self._thread.run_operation(self._client.get_receipt(receipt))

@@ -1,13 +1,21 @@
 """The documents of the native API. Unknown fields are ignored, so a newer router can add some."""
 
-from typing import Literal, Required, TypedDict
+from typing import Any, Literal, NotRequired, Required, TypedDict
 
 from msgspec import Struct, field
 
 
 class Message(TypedDict):
-    role: Literal["system", "user", "assistant"]
+    role: Literal["system", "user", "assistant", "tool"]
     content: str
+    tool_calls: NotRequired[list[dict[str, Any]]]
+    tool_call_id: NotRequired[str]
+
+
+class AnswerMessage(Message):
+    """A whole answer, which the next request can repeat as it is."""
+
+    reasoning_content: NotRequired[str]
 
 
 class StreamRequest(TypedDict, total=False):
@@ -28,6 +36,10 @@ class StreamRequest(TypedDict, total=False):
     presence_penalty: float
     service_tier: str
     user: str
+    response_format: dict[str, Any]
+    tools: list[dict[str, Any]]
+    tool_choice: str | dict[str, Any]
+    parallel_tool_calls: bool
 
 
 class Accepted(Struct):

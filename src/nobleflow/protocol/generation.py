@@ -59,6 +59,11 @@ class GenerationRequest(Struct, omit_defaults=True):
     tools: str | None = None
     """For the chat template: the `tools` of a chat completion, as JSON text."""
 
+    def count_tool_bytes(self) -> int:
+        """Count what a chat template renders beside the messages' content."""
+        calls = (call.function for message in self.messages or () for call in message.tool_calls or ())
+        return len((self.tools or "").encode()) + sum(len((call.name + call.arguments).encode()) for call in calls)
+
     def apply_defaults(self, defaults: SamplingDefaults) -> "GenerationRequest":
         values = structs.asdict(defaults)
         options = SamplerOptions(**{name: values[name] for name in SamplerOptions.__struct_fields__})
@@ -140,7 +145,9 @@ def encode_capability(capability: str) -> bytes:
     return f"+{capability}".encode() if capability else b""
 
 
-SIMULATED_MODEL = ModelConfig(name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072)
+SIMULATED_MODEL = ModelConfig(
+    name="nobleflow-sim", fingerprint="simulated-1", context_tokens=131_072, tool_format=ToolFormat("hermes")
+)
 
 
 def compute_prefill_work(token_count: int) -> float:

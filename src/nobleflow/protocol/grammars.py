@@ -5,6 +5,7 @@ ends and where the calls begin.
 """
 
 import json
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -13,13 +14,17 @@ from nobleflow.protocol.tools import ToolFormat
 
 Schema = Mapping[str, Any]
 
+CONTROL_TOKEN_PATTERN = re.compile(r"<\[(\d+)\]>")
+"""It matches only a tool format's trigger, because all other text is escaped."""
+
 _HEADER = '%llguidance {"no_forcing": true}'
 """Without forcing, a mask depends only on the vocabulary's bytes, and needs no tokenizer."""
 _JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
 """With free whitespace, a model could write it until `max_tokens`."""
+_JSON_LEXEME = re.compile(r'"[^"]*"|: |.')
 _LENIENT_OPTIONS = {"lenient": True, "coerce_one_of": True}
-_TERMINALS = ["TEXT: /(?s:.*)/", r"SPACE: /[\s\x1c-\x1f]*/"]
-"""SPACE is what `str.lstrip` removes."""
+_TERMINALS = [r"TEXT: /[^\x00]*/", r"SPACE: /[\s\x1c-\x1f]*/"]
+"""Readers write U+0000 for a trigger that is a control token. SPACE is what `str.lstrip` removes."""
 
 
 class CallableTool(NamedTuple):
@@ -64,6 +69,11 @@ def build_grammar(
     return "\n".join(rules)
 
 
+def build_value_grammar(schema: Schema, *, is_strict: bool) -> str:
+    """Return the part of a grammar that `schema` contributes."""
+    return f"{_HEADER}\nstart: {_format_schema(schema, {} if is_strict else _LENIENT_OPTIONS)}\n"
+
+
 def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None, text_condition: str) -> list[str]:
     """Free text at the start of the rule `name` must also match the terminal expression `text_condition`."""
     if calls is None:
@@ -73,6 +83,8 @@ def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None,
     if calls.is_required:
         return [f"{name}: {trigger} calls"]
     if has_schema:
+        if not syntax.allows_leading_text:  # The lexer does not backtrack, so both must begin with the same lexemes.
+            trigger = " ".join(map(_quote, _JSON_LEXEME.findall(syntax.trigger)))
         return [f"{name}: value | {trigger} calls"]
     if not syntax.allows_leading_text:
         # The lexer does not backtrack, so whitespace that could begin the text must be part of the trigger.
@@ -109,11 +121,16 @@ def _build_call_rules(calls: CallOptions) -> list[str]:
 
 
 def _quote(text: str) -> str:
-    return json.dumps(text, ensure_ascii=False) if text else ""
+    return _escape_control_tokens(json.dumps(text, ensure_ascii=False)) if text else ""
 
 
 def _format_schema(schema: Schema, options: Mapping[str, object]) -> str:
-    return "%json " + json.dumps({**schema, "x-guidance": {**_JSON_OPTIONS, **options}}, separators=(",", ":"))
+    text = json.dumps({**schema, "x-guidance": {**_JSON_OPTIONS, **options}}, separators=(",", ":"))
+    return f"%json {_escape_control_tokens(text)}"
+
+
+def _escape_control_tokens(json_text: str) -> str:
+    return json_text.replace("<[", r"<\u005b")
 
 
 JSON_OBJECT_SCHEMA: Schema = {"type": "object"}

@@ -22,9 +22,20 @@ FIRST_CHARACTER_TOKEN_ID = FIRST_BYTE_TOKEN_ID + 256
 CONTROL_TOKEN_ID = FIRST_CHARACTER_TOKEN_ID + 2 * len(TWO_TOKEN_CHARACTERS)
 
 
+def get_simulated_token(token_id: int) -> bytes:
+    """A worker needs only a few tokens, and would take long to pack them all."""
+    if token_id < WORD_TOKEN_COUNT:
+        return WORD_TEXTS[token_id % len(WORD_TEXTS)].encode()
+    if token_id < FIRST_CHARACTER_TOKEN_ID:
+        return bytes([token_id - FIRST_BYTE_TOKEN_ID])
+    if token_id >= CONTROL_TOKEN_ID:
+        return b""
+    index, is_second_half = divmod(token_id - FIRST_CHARACTER_TOKEN_ID, 2)
+    character = TWO_TOKEN_CHARACTERS[index].encode()
+    return character[-1:] if is_second_half else character[:-1]
+
+
 @cache
 def get_simulated_vocabulary() -> Vocabulary:
     words = islice(cycle(text.encode() for text in WORD_TEXTS), WORD_TOKEN_COUNT)
-    characters = [character.encode() for character in TWO_TOKEN_CHARACTERS]
-    halves = [half for character in characters for half in (character[:-1], character[-1:])]
-    return pack_vocabulary([*words, *(bytes([value]) for value in range(256)), *halves, b""])
+    return pack_vocabulary([*words, *map(get_simulated_token, range(WORD_TOKEN_COUNT, CONTROL_TOKEN_ID + 1))])

@@ -4,8 +4,6 @@ from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
-ToolName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.:-]{1,128}\Z")]
-"""It needs no escaping in JSON."""
 ToolFormatName = Literal["hermes", "llama3", "mistral"]
 
 

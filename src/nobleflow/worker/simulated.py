@@ -5,11 +5,14 @@ from collections.abc import Callable, MutableSequence
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import GenerationRequest, compute_prefill_work, count_prefill_tokens
+from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work, count_prefill_tokens
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_cache import SimulatedCache, SimulatedHit
+from nobleflow.worker.simulated_grammar import GrammarSampler
 from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
 
 BATCH_COST_RATIO = 0.15
@@ -38,7 +41,8 @@ class SimulatedJob:
     decode_seconds: float = 0.0
     """This job's equal share of the decoding time of its steps."""
     remaining_token_ids: MutableSequence[int] = field(default_factory=list)
-    """In reverse order."""
+    """In reverse order. With `sampler`, only the next one."""
+    sampler: GrammarSampler | None = None
     chunk_count: int = 0
     chunked_token_count: int = 0
     """The tokens of the current prefill so far, and the chunks that they would need without a time limit."""
@@ -50,10 +54,16 @@ class SimulatedJob:
     has_left_entry: bool = False
 
 
+def _sample_next_token(state: SimulatedJob, sampler: GrammarSampler) -> list[int]:
+    job = state.job
+    return sampler.sample_tokens() if len(job.prefix_token_ids) + len(job.token_ids) < job.max_tokens else []
+
+
 class SimulatedBackEnd:
     """Implements BackEnd for a generator that runs on timers and never fails."""
 
     def __init__(self, generator: "SimulatedGenerator") -> None:
+        generator.profile = replace(generator.profile, capabilities=(GRAMMAR,))
         self._generator = generator
 
     async def create_generator(self) -> "SimulatedGenerator":
@@ -136,10 +146,13 @@ class SimulatedGenerator:
                 self._start_if_idle()
             return
         del state.emit_times[:]
-        if job.decodes:
+        if job.decodes and self._needs_sampler(job):
+            self._start_sampler(state)
+        elif job.decodes:
             answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
             token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
             state.remaining_token_ids = self._generate_tokens(state, token_count)[::-1]
+        if job.decodes:
             # The first token needs the logits of the last context token, which an earlier prefill did not keep.
             job.prefill_position = min(job.prefill_position, job.context_token_count - 1)
         if job.prefill_position < job.context_token_count:
@@ -232,6 +245,16 @@ class SimulatedGenerator:
     def _generate_tokens(self, state: SimulatedJob, token_count: int) -> MutableSequence[int]:
         return generate_tokens(state.job.request, state.job.prefix_token_ids, state.nonce, token_count)
 
+    def _needs_sampler(self, job: Job) -> bool:
+        return job.request.grammar is not None
+
+    def _start_sampler(self, state: SimulatedJob) -> None:
+        job = state.job
+        state.sampler = GrammarSampler(
+            job.request, job.prefix_token_ids, state.nonce, self._get_answer_length(job.request)
+        )
+        state.remaining_token_ids = _sample_next_token(state, state.sampler)
+
     def _cancel_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
@@ -301,14 +324,20 @@ class SimulatedGenerator:
             self._complete_chunk(self._chunk_job)
         has_tokens = bool(self._decoding)
         has_finished_job = False
+        failed_jobs: tuple[Job, ...] = ()
         for state in self._decoding:
             job = state.job
             if state.remaining_token_ids:
                 job.token_ids.append(state.remaining_token_ids.pop())
                 state.emit_times.append(now)
+                if state.sampler:
+                    state.remaining_token_ids = _sample_next_token(state, state.sampler)
             if not state.remaining_token_ids:
                 is_at_limit = len(job.prefix_token_ids) + len(job.token_ids) == job.max_tokens
-                job.finish_reason = "length" if is_at_limit else "stop"
+                if state.sampler and state.sampler.has_failed and not is_at_limit:
+                    failed_jobs += (job,)
+                else:
+                    job.finish_reason = "length" if is_at_limit else "stop"
                 has_finished_job = True
         if has_finished_job:
             states, self._decoding = self._decoding, [state for state in self._decoding if state.remaining_token_ids]
@@ -320,6 +349,8 @@ class SimulatedGenerator:
         else:
             self._timer, self._due_time, self.step_end_time = None, None, 0.0
         self._listener.handle_step(has_tokens, is_urgent or has_finished_job or self._chunk_job is not None)
+        for job in failed_jobs:
+            self._listener.handle_job_failed(job, "invalid_request")
         if self.profile.extra_sequence_count:
             self._stop_excess_standbys()
 

@@ -20,7 +20,8 @@ def count_prompt_tokens(request: GenerationRequest) -> int:
     """Count four characters as a token, and four tokens of template per message."""
     if request.prompt_token_ids:
         return len(request.prompt_token_ids)
-    return sum(4 + len(message.content) // 4 for message in request.messages or ())
+    message_token_count = sum(4 + len(message.content) // 4 for message in request.messages or ())
+    return message_token_count + request.count_tool_bytes() // 4
 
 
 def tokenize_prompt(request: GenerationRequest) -> list[int]:

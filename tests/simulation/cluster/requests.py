@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 from nobleflow.protocol.credentials import Secrets, sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
+from tests.support.structured_output import PEOPLE, TOOLS
 
 SECRETS = Secrets(["c" * 32], ["s" * 32], ["a" * 32])
 
@@ -35,8 +36,11 @@ class StreamRequest:
     """Whether the request has the retry count header of OpenAI's SDKs."""
     numbers_attempts: bool = False
     """As our clients do."""
-    is_json: bool = False
-    """Only for the chat API. Simulated workers write words all the same."""
+    constraint: str | None = None
+    """`people` asks for such JSON, and `words` allows text of `answer_length` tokens.
+
+    `tools` needs the native API, whose text has the calls.
+    """
 
     @property
     def has_key(self):
@@ -85,14 +89,20 @@ class StreamRequest:
         body["ignore_eos"] = self.ignores_eos
         if self.service_tier:
             body["service_tier"] = self.service_tier
+        if self.constraint in ("tools", "words"):
+            body["tools"] = TOOLS
+        if self.constraint == "words":
+            messages.append({"role": "tool", "tool_call_id": "call", "content": "Done"})
+        elif self.constraint == "people":
+            output_format = {"type": "json_schema", "schema": PEOPLE}
+            is_nested = self.api == "responses"
+            body |= {"text": {"format": output_format}} if is_nested else {"response_format": output_format}
         if self.api == "native":
             token_ids = self.prompt_token_ids or [1] * self.prompt_length
             prompt = {"messages": messages} if self.has_messages else {"prompt_token_ids": token_ids}
             return body | prompt | {"max_tokens": self.max_tokens, "background": self.is_background}
         body["stream"] = self.is_streaming
         if self.api == "chat":
-            if self.is_json:
-                body["response_format"] = {"type": "json_object"}
             options = {"include_usage": True} if self.is_streaming else None
             return body | {"messages": messages, "max_tokens": self.max_tokens, "stream_options": options}
         return body | {"input": messages, "max_output_tokens": self.max_tokens, "background": self.is_background}

@@ -15,7 +15,7 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 ANSWER_LENGTH = 300
 
 
-class RefuseJson(Trait):
+class RefuseGrammars(Trait):
     """Fails the test for any job, also a standby's, that the worker could not do."""
 
     def filter_received(self, worker, frame):
@@ -40,14 +40,15 @@ def create_cluster(capable_indexes, other_indexes, *, slot_count=2, version=2, *
         )
         worker.generator.profile = msgspec.structs.replace(worker.profile, capabilities=("later", GRAMMAR))
     for index in other_indexes:
-        cluster.add_worker(router=cluster.routers[index], slot_count=slot_count).behavior = [RefuseJson()]
+        cluster.add_worker(router=cluster.routers[index], slot_count=slot_count).behavior = [RefuseGrammars()]
     cluster.advance_time(3)
     return cluster
 
 
-def open_stream(cluster, *, is_json=True, **fields):
+def open_stream(cluster, *, has_tools=True, **fields):
+    constraint = "words" if has_tools else None
     fields = {"answer_length": ANSWER_LENGTH, "max_tokens": 1000} | fields
-    client = cluster.open_stream(router=cluster.routers[0], api="chat", is_json=is_json, **fields)
+    client = cluster.open_stream(router=cluster.routers[0], api="chat", constraint=constraint, **fields)
     cluster.run_until(lambda: client.token_times or client.error)
     return client
 
@@ -92,7 +93,7 @@ def test_stream_without_a_capable_replacement_is_interrupted_and_blocks_no_other
     client = open_stream(cluster)
     cluster.workers[0].drop()
     cluster.advance_time(2)
-    assert not open_stream(cluster, is_json=False).error
+    assert not open_stream(cluster, has_tools=False).error
     cluster.run_until(lambda: client.is_finished)
     assert cluster.query_stream(client.receipt).end.reason == "no_replacement"
 
@@ -105,14 +106,14 @@ def test_request_that_no_worker_may_serve_is_refused_with_the_cause(capable_inde
     cluster = create_cluster(capable_indexes, [0, 1], version=version)
     error = open_stream(cluster).error
     assert error.code == code and message in error.message
-    assert not open_stream(cluster, is_json=False).error
+    assert not open_stream(cluster, has_tools=False).error
 
 
 @pytest.mark.parametrize("capable_indexes", [[0, 0, 0, 0], [1, 1, 2, 2]], ids=["local", "remote"])
 def test_admission_keeps_headroom_among_capable_workers_and_its_denial_spares_other_requests(capable_indexes):
     cluster = create_cluster(capable_indexes, [0, 0, 1, 1, 2, 2], headroom_share=0.25)
     assert len(fill_slots(cluster)) == 6
-    assert not open_stream(cluster, is_json=False).error
+    assert not open_stream(cluster, has_tools=False).error
 
 
 def test_ordinary_streams_leave_the_headroom_of_capable_workers():
@@ -122,5 +123,5 @@ def test_ordinary_streams_leave_the_headroom_of_capable_workers():
         cluster.add_worker(router=cluster.routers[0], slot_count=4)
     cluster.advance_time(2)
     fill_slots(cluster)
-    assert not any(open_stream(cluster, is_json=False, answer_length=900).error for _ in range(5))
+    assert not any(open_stream(cluster, has_tools=False, answer_length=900).error for _ in range(5))
     assert sum(worker.agent.used_slot_count for worker in cluster.workers[:4]) == 6

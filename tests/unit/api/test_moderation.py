@@ -11,6 +11,7 @@ from nobleflow.api.moderation.prompt_text import render_prompt
 from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.tools import ToolFormat
 from nobleflow.protocol.vocabulary import pack_vocabulary
 from tests.support.moderation import FLAGGED_TEXT, serve_moderation
 from tests.support.waiting import wait_until
@@ -188,3 +189,31 @@ async def test_one_wallet_leaves_calls_to_the_others(api, service, monkeypatch):
     service.may_answer.set()
     assert [response.status for response in await asyncio.gather(*requests)] == [200] * 3
     assert (await send_prompt(api)).status == 200
+
+
+def build_call_messages(arguments="{}", result="ok"):
+    call = {"id": "a", "type": "function", "function": {"name": "f", "arguments": arguments}}
+    return [
+        {"role": "user", "content": "Hello"},
+        {"role": "assistant", "content": "", "tool_calls": [call]},
+        {"role": "tool", "tool_call_id": "a", "content": result},
+    ]
+
+
+FLAGGED_SCHEMA = {"type": "object", "properties": {"a": {"const": FLAGGED_TEXT}}}
+CALL_ITEM = {"type": "function_call", "call_id": "a", "name": "f", "arguments": "{}"}
+
+
+@pytest.mark.parametrize(
+    ("encoding", "fields"),
+    [
+        ("chat", {"tools": [{"type": "function", "function": {"name": "f", "description": FLAGGED_TEXT}}]}),
+        ("chat", {"response_format": {"type": "json_schema", "json_schema": {"name": "s", "schema": FLAGGED_SCHEMA}}}),
+        ("chat", {"messages": build_call_messages(arguments=rf'{{"a": "\u0066{FLAGGED_TEXT[1:]}"}}')}),
+        ("native", {"messages": build_call_messages(result=FLAGGED_TEXT)}),
+        ("responses", {"input": [CALL_ITEM, {"type": "function_call_output", "call_id": "a", "output": FLAGGED_TEXT}]}),
+    ],
+)
+async def test_tools_and_schemas_are_moderated(api, encoding, fields):
+    api.context.models = [msgspec.structs.replace(MODEL, tool_format=ToolFormat("hermes"))]
+    assert await read_error(await send_prompt(api, "Hello", encoding, fields)) == (400, "content_policy_violation")

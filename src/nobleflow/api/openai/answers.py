@@ -35,10 +35,13 @@ class AnswerSink(RequestSink):
         super().end(end)
 
     def _set_format(self) -> None:
-        intercepted_byte = self._splitter.intercepted_byte
-        self._output.set_format(
-            TokenFormat(keeps_text=True, intercepted_byte=intercepted_byte, intercept=self._receive_token)
+        token_format = TokenFormat(
+            keeps_text=True,
+            intercepted_byte=self._splitter.intercepted_byte,
+            intercept=self._receive_token,
+            marker_token_id=self._splitter.marker_token_id,
         )
+        self._output.set_format(token_format)
 
     def _receive_token(self, offset: int, text: str) -> None:
         self._splitter.split_token(offset, text)
@@ -70,7 +73,7 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
     if end.reason == "invalid_prompt":
         cause = (
             f"the prompt, of prompt_token_count={end.prompt_token_count}, does not fit the model's context_tokens, "
-            "vocabulary or chat template"
+            "vocabulary or chat template, or a schema is too complex to follow"
         )
     return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}"
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 
 import msgspec
 
@@ -11,6 +12,7 @@ from nobleflow.api.openai.answers import read_answer
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import OpenAiError
 from nobleflow.api.openai.requests import InputItem, ResponseBody, join_texts
+from nobleflow.api.openai.response_items import CALL_ID_PREFIX
 from nobleflow.api.routing import Request
 from nobleflow.api.sinks import query_stream
 from nobleflow.protocol.errors import RequestError
@@ -19,9 +21,11 @@ from nobleflow.protocol.identifiers import matches_wallet
 from nobleflow.protocol.ledger import FindDeletions
 from nobleflow.protocol.streams import StreamInfo, StreamSummary
 from nobleflow.protocol.timeouts import MAX_RELEASE_WAIT_SECONDS
+from nobleflow.protocol.tools import ToolCall
 
 MAX_ITEM_REFERENCES = 256
 
+_CALL_ITEM_ID = re.compile(rf"{CALL_ID_PREFIX}([0-9a-z]+)_([0-9]{{1,6}})")
 _CANCELLATION_POLL_SECONDS = 0.2
 _RETENTION_NOTE = "An answer is kept for a limited time, 10 minutes by default."
 
@@ -52,6 +56,7 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
     def add_referenced_messages(*referenced_messages: ChatMessage) -> None:
         nonlocal remaining_bytes
         byte_count = sum(len(message.content.encode()) for message in referenced_messages)
+        byte_count += GenerationRequest(list(referenced_messages)).count_tool_bytes()
         remaining_bytes -= byte_count
         if remaining_bytes < 0:
             message = f"the body and what it refers to exceed max_request_bytes={context.max_request_bytes}"
@@ -68,11 +73,12 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
             add_referenced_messages(*earlier_messages[decode_attributes(summary.info).has_instructions :])
             add_referenced_messages(await _read_message(request, summary.info))
             if earlier_messages and earlier_messages[-1].role == "assistant":  # The answer continued that message.
-                messages[-2:] = [ChatMessage("assistant", messages[-2].content + messages[-1].content)]
+                text = messages[-2].content + messages[-1].content
+                messages[-2:] = [ChatMessage("assistant", text, _list_calls(messages[-2:]))]
         for item in items:
             if item.is_reference:
                 summary = await _find_item(request, wallet_id, item.id or "", receipts)
-                add_referenced_messages(await _read_message(request, summary.info))
+                add_referenced_messages(await _read_item(request, summary.info, item.id or ""))
             else:
                 messages.append(item.to_chat_message())
     return _merge_assistant_messages(messages)
@@ -83,10 +89,16 @@ def _merge_assistant_messages(messages: list[ChatMessage]) -> list[ChatMessage]:
     merged_messages: list[ChatMessage] = []
     for role, group in itertools.groupby(messages, key=lambda message: message.role):
         if role == "assistant":
-            merged_messages.append(ChatMessage(role, join_texts(message.content for message in group)))
+            items = list(group)
+            text = join_texts(item.content for item in items if item.content or not item.tool_calls)
+            merged_messages.append(ChatMessage(role, text, _list_calls(items)))
         else:
             merged_messages += group
     return merged_messages
+
+
+def _list_calls(messages: list[ChatMessage]) -> list[ToolCall] | None:
+    return [call for message in messages for call in message.tool_calls or ()] or None
 
 
 def _list_items(body: ResponseBody) -> list[InputItem]:
@@ -99,7 +111,19 @@ def _list_instructions(body: ResponseBody) -> list[ChatMessage]:
 
 
 async def _read_message(request: Request, info: StreamInfo) -> ChatMessage:
-    return ChatMessage("assistant", (await read_answer(request, info)).content)
+    """A call that was cut short is left out, because a chat template cannot render it."""
+    answer = await read_answer(request, info)
+    calls = answer.list_tool_calls(info.receipt)[: sum(call.is_complete for call in answer.calls)]
+    return ChatMessage("assistant", answer.content, calls or None)
+
+
+async def _read_item(request: Request, info: StreamInfo, item_id: str) -> ChatMessage:
+    message = await _read_message(request, info)
+    if (match := _CALL_ITEM_ID.fullmatch(item_id)) is None:
+        return ChatMessage("assistant", message.content)
+    if calls := (message.tool_calls or [])[int(match[2]) :][:1]:
+        return ChatMessage("assistant", "", calls)
+    raise OpenAiError(404, "not_found", f"Item with id {item_id!r} not found, or not a complete call.", "input")
 
 
 async def _find_undeleted_receipts(request: Request, wallet_id: str, body: ResponseBody) -> set[str]:
@@ -115,7 +139,8 @@ async def _find_undeleted_receipts(request: Request, wallet_id: str, body: Respo
 
 
 def _convert_item_id(item_id: str) -> str:
-    return item_id.replace("msg_", "nf_", 1)
+    match = _CALL_ITEM_ID.fullmatch(item_id)
+    return f"nf_{match[1]}" if match else item_id.replace("msg_", "nf_", 1)
 
 
 async def _find_previous_response(request: Request, wallet_id: str, receipt: str, receipts: set[str]) -> StreamSummary:

@@ -8,16 +8,24 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Raw, Struct
 
+from nobleflow.api.constraints import OutputFormat, ToolChoice
 from nobleflow.api.validation import GenerationOptions, TokenLimit
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, ModelConfig
+from nobleflow.protocol.tools import FunctionCall, ToolCall
 
 Metadata = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_length=512)]], Meta(max_length=16)
 ]
 Role = Literal["system", "developer", "user", "assistant"]
 
-_NOT_CONTINUABLE = "a replacement worker could not continue it exactly"
+_REQUIRED_ITEM_FIELDS = {
+    "message": ("role", "content"),
+    "item_reference": ("id",),
+    "reasoning": (),
+    "function_call": ("call_id", "name", "arguments"),
+    "function_call_output": ("call_id", "output"),
+}
 _LOGPROBS_INCLUDE = "message.output_text.logprobs"
 
 _decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
@@ -32,37 +40,46 @@ class TextPart(Struct):
 class InputMessage(Struct):
     """Other fields are ignored, because applications send the SDK's own output messages back as history."""
 
-    role: Role
-    content: str | list[TextPart] | None
+    role: Role | Literal["tool"]
+    content: str | list[TextPart] | None = None
+    tool_calls: list[ToolCall] | None = None
+    tool_call_id: str | None = None
 
     # Accepted only if they are empty, because the prompt would lack them.
-    tool_calls: list[Any] | None = None
     function_call: Any = None
     audio: Any = None
 
     def __post_init__(self) -> None:
-        if self.tool_calls or self.function_call or self.audio:
-            raise ValueError("a message with tool_calls, function_call or audio is not supported")
+        if self.function_call or self.audio:
+            raise ValueError("a message with function_call or audio is not supported")
+        if self.content is None and self.role != "assistant":
+            raise ValueError(f"a message with role={self.role!r} must have content")
 
     def to_chat_message(self) -> ChatMessage:
         if isinstance(self.content, str):
             text = self.content
         else:
             text = join_texts(part.text for part in self.content or () if part.type != "reasoning_text")
-        return ChatMessage("system" if self.role == "developer" else self.role, text)
+        role = "system" if self.role == "developer" else self.role
+        return ChatMessage(role, text, self.tool_calls or None, self.tool_call_id if role == "tool" else None)
 
 
 class InputItem(Struct):
-    """A message, a reference to an earlier answer, or earlier reasoning, which is no part of a prompt."""
+    """A message, a call, its result, a reference to an earlier item, or reasoning, which is no part of a prompt."""
 
-    type: Literal["message", "item_reference", "reasoning"] | None = None
+    type: Literal["message", "item_reference", "reasoning", "function_call", "function_call_output"] | None = None
     id: str | None = None
     role: Role | None = None
     content: str | list[TextPart] | None = None
+    call_id: str | None = None
+    name: str | None = None
+    arguments: str | None = None
+    output: str | list[TextPart] | None = None
 
     def __post_init__(self) -> None:
-        if not self.is_reasoning and None in ((self.id,) if self.is_reference else (self.role, self.content)):
-            raise ValueError("an item must have role and content, or be a reference with an id")
+        names = _REQUIRED_ITEM_FIELDS["item_reference" if self.is_reference else self.type or "message"]
+        if any(getattr(self, name) is None for name in names):
+            raise ValueError("an item must have " + (", ".join(names) if self.type else "role and content, or an id"))
 
     @property
     def is_reference(self) -> bool:
@@ -73,15 +90,13 @@ class InputItem(Struct):
         return self.type == "reasoning" or (self.is_reference and (self.id or "").startswith("rs_"))
 
     def to_chat_message(self) -> ChatMessage:
+        if self.type == "function_call":
+            function = FunctionCall(self.name or "", self.arguments or "")
+            return ChatMessage("assistant", "", [ToolCall(id=self.call_id or "", function=function)])
+        if self.type == "function_call_output":
+            return InputMessage("tool", self.output, tool_call_id=self.call_id).to_chat_message()
         assert self.role is not None, f"an item of type={self.type} is not a message"
         return InputMessage(self.role, self.content).to_chat_message()
-
-
-class OutputFormat(Struct):
-    type: str
-
-
-_JSON_FORMAT = OutputFormat("json_object")
 
 
 class TextOptions(Struct):
@@ -99,41 +114,15 @@ class OpenAiBody(GenerationOptions, kw_only=True):
     store: bool | None = None
 
     # Accepted only with values that ask for nothing.
-    tools: list[Any] | None = None
-    tool_choice: Any = None
     top_logprobs: int | None = None
 
     # Accepted and ignored: they do not change the answer.
-    parallel_tool_calls: bool | None = None
     prompt_cache_key: str | None = None
     prompt_cache_options: Any = None
     prompt_cache_retention: str | None = None
 
     def validate_features(self) -> None:
-        _refuse_if(self.tool_choice not in (None, "none", "auto"), "tool_choice", _NOT_CONTINUABLE)
         _refuse_if(bool(self.top_logprobs), "top_logprobs", "workers do not report probabilities")
-
-    def get_output_format(self) -> OutputFormat | None:
-        raise NotImplementedError
-
-    @property
-    def is_json(self) -> bool:
-        return self.get_output_format() == _JSON_FORMAT
-
-    def _validate_format(self, parameter: str) -> None:
-        if (output_format := self.get_output_format()) and output_format.type != "text":
-            _refuse_if(not self.is_json, parameter, "its type must be text or json_object")
-            _refuse_if(self.ignore_eos, parameter, "the answer ends with the object, which ignore_eos forbids")
-
-    def list_tool_parameters(self) -> list[str]:
-        """Return the parameters that offer the model optional tools."""
-        return ["tools"] if self.tools and self.tool_choice != "none" else []
-
-    def validate_tools(self, model: ModelConfig) -> None:
-        advice = "For an answer without tools, remove them, or set ignore_optional_tools = true in the routers' entry"
-        for parameter in self.list_tool_parameters():
-            reason = f"{_NOT_CONTINUABLE}. {advice} of model={model.name!r}"
-            _refuse_if(not model.ignore_optional_tools, parameter, reason)
 
 
 class ChatCompletionBody(OpenAiBody, kw_only=True):
@@ -157,17 +146,15 @@ class ChatCompletionBody(OpenAiBody, kw_only=True):
     def validate_features(self) -> None:
         super().validate_features()
         _refuse_if(self.n not in (None, 1), "n", "a stream holds one answer, so send one request for each")
-        self._validate_format("response_format")
         _refuse_if(bool(self.logit_bias), "logit_bias", "workers do not apply it")
         _refuse_if(bool(self.logprobs), "logprobs", "workers do not report probabilities")
 
-    def list_tool_parameters(self) -> list[str]:
-        return super().list_tool_parameters() + (
-            ["functions"] if self.functions and self.function_call != "none" else []
-        )
+    @property
+    def has_functions(self) -> bool:
+        return bool(self.functions) and self.function_call != "none"
 
-    def get_output_format(self) -> OutputFormat | None:
-        return self.response_format
+    def validate_functions(self, model: ModelConfig) -> None:
+        _refuse_if(self.has_functions and not model.ignore_optional_tools, "functions", "use tools instead")
 
     def list_messages(self) -> list[ChatMessage]:
         return [message.to_chat_message() for message in self.messages]
@@ -190,11 +177,24 @@ class ResponseBody(OpenAiBody, kw_only=True):
 
     def validate_features(self) -> None:
         super().validate_features()
-        self._validate_format("text.format")
         _refuse_if(_LOGPROBS_INCLUDE in (self.include or ()), "include", "workers do not report probabilities")
 
     def get_output_format(self) -> OutputFormat | None:
         return self.text.format if self.text else None
+
+    def describe_constraints(self, *, has_tools: bool) -> dict[str, Any] | None:
+        """Return the fields that the response object repeats."""
+        fields: dict[str, Any] = {}
+        if has_tools:
+            choice: object = self.tool_choice or "auto"
+            if isinstance(choice, ToolChoice):
+                name = (choice.function or choice).name
+                choice = {"type": "function", "name": name} if name else (choice.allowed_tools or choice).mode
+            fields = {"tool_choice": choice, "parallel_tool_calls": self.parallel_tool_calls is not False}
+        if (output_format := self.get_output_format()) and output_format.type != "text":
+            name_field = {"name": output_format.name} if output_format.name else {}
+            fields["text"] = {"format": {"type": output_format.type, **name_field}}
+        return fields or None
 
 
 BodyT = TypeVar("BodyT", bound=OpenAiBody)

@@ -5,12 +5,13 @@ from collections.abc import Sequence
 from nobleflow.api.openai.answers import describe_early_end
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.errors import build_error_event
-from nobleflow.api.openai.reasoning import Answer, TokenSplitter
-from nobleflow.api.openai.response_items import MESSAGE, REASONING, ItemKind, OutputItem
+from nobleflow.api.openai.reasoning import Answer, DeltaSplitter
+from nobleflow.api.openai.response_items import MESSAGE, REASONING, CallItem, ItemKind, OutputItem
+from nobleflow.api.openai.tool_calls import Part, PartKind
 from nobleflow.api.responses import KEEPALIVE, encode_json
 from nobleflow.api.service_tiers import describe_service_tier
 from nobleflow.api.sinks import EventWriter
-from nobleflow.dataplane.readers import TokenFormat, TokenOutput
+from nobleflow.dataplane.readers import EVERY_TOKEN, TokenFormat, TokenOutput
 from nobleflow.dataplane.templates import NUMBER, TEXT
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.prices import DEFAULT_PRICE
@@ -31,7 +32,7 @@ _STATUSES = {
 class ResponseEncoder:
     """Four opening events, then one delta for each token, so the token at offset N has sequence number N + 4.
 
-    With a reasoning format, each item opens when its text begins, and the tokens of a marker have no delta.
+    With a reasoning format or tools, each item opens when its text begins, and the tokens of a marker have no delta.
 
     It must be given the stream from offset 0, because the closing events repeat the whole text. It omits the events
     up to `starting_after`.
@@ -46,11 +47,13 @@ class ResponseEncoder:
 
     def encode_start(self, info: StreamInfo) -> bytes:
         self._info = info
-        self._splitter = TokenSplitter(info)
-        self._item: OutputItem | None = None
+        self._splitter = DeltaSplitter(info)
+        self._item: OutputItem | CallItem | None = None
+        self._item_count = self._call_count = 0
+        self._has_stopped = False
         response = build_response(info, "in_progress")
         events = self._encode_event("response.created", response=response)
-        return events + self._encode_event("response.in_progress", response=response) + self._encode_text("", "")
+        return events + self._encode_event("response.in_progress", response=response) + self._encode_parts([])
 
     def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
         self._output, self._write_events = output, write_events
@@ -62,12 +65,10 @@ class ResponseEncoder:
         answer = self._splitter.build_answer(self._output.read_text(), end.token_count)
         response = build_ended_response(self._info, answer, end)
         status = _STATUSES[end.reason]
-        reasoning, content = self._splitter.split(self._output.read_held_text(), is_final=True)
+        self._has_stopped = end.reason == "stop"
         events = [
-            self._encode_delta(REASONING, reasoning) if reasoning else b"",
-            self._close_reasoning(is_complete=_is_reasoning_complete(answer, end)),
-            self._encode_delta(MESSAGE, content),
-            self._close_item(answer.content, is_complete=end.reason == "stop"),
+            self._encode_parts(self._splitter.list_final_parts(self._output), is_final=True),
+            self._close_last_item(answer),
             # The API has no event type for a cancelled response.
             self._encode_event(f"response.{'incomplete' if status == 'cancelled' else status}", response=response),
         ]
@@ -93,47 +94,73 @@ class ResponseEncoder:
             keeps_text=True,
             intercepted_byte=self._splitter.intercepted_byte,
             intercept=self._write_token,
+            marker_token_id=self._splitter.marker_token_id,
         )
         self._output.set_format(token_format)
 
     def _write_token(self, offset: int, text: str) -> None:
         self._count_deltas(offset)
-        events = self._encode_text(*self._splitter.split_token(offset, text))
-        self._set_format(offset + 1)
+        events = self._encode_parts(self._splitter.list_token_parts(self._output, offset, text))
+        if self._splitter.intercepted_byte == self._output.row.intercepted_byte == EVERY_TOKEN:
+            self._number_base = self._sequence_number - offset
+        else:
+            self._set_format(offset + 1)
         self._write_events(events)
 
     def _count_deltas(self, next_offset: int) -> None:
         self._sequence_number = self._number_base + next_offset - 1
 
-    def _encode_text(self, reasoning: str, content: str) -> bytes:
-        events = self._encode_delta(REASONING, reasoning) if reasoning else b""
-        if self._splitter.phase is Phase.CONTENT:
-            events += self._close_reasoning(is_complete=True) + self._encode_delta(MESSAGE, content)
-        return events
-
-    def _encode_delta(self, kind: ItemKind, text: str) -> bytes:
-        """Open an item of `kind` unless it is open, and append `text`."""
+    def _encode_parts(self, parts: list[Part], *, is_final: bool = False) -> bytes:
         events = b""
-        if self._item is None or self._item.kind is not kind:
-            self._item = OutputItem(kind, self._info.receipt, output_index=int(self._item is not None))
-            events = b"".join(self._encode_event(name, **fields) for name, fields in self._item.list_opening_events())
-        if text:
-            self._sequence_number += 1
-            if self._sequence_number > self._starting_after:
-                events += self._item.format_delta(b"%d" % self._sequence_number, encode_json(text))
-        return events
+        if parts and parts[0][0] is PartKind.REASONING:
+            events += self._open_item(REASONING) + self._encode_delta(parts.pop(0)[1])
+        if self._splitter.phase is not Phase.CONTENT and not is_final:
+            return events
+        if self._item and self._item.kind is REASONING:
+            answer = self._splitter.build_answer(self._output.read_text(), self._output.row.next_offset)
+            is_complete = self._has_stopped or not (is_final and answer.ends_in_reasoning)
+            events += self._close_item(answer.reasoning, is_complete=is_complete)
+        if self._splitter.parser is None:
+            events += self._open_item(MESSAGE)
+        return events + b"".join(self._encode_part(kind, text) for kind, text in parts)
 
-    def _close_reasoning(self, *, is_complete: bool) -> bytes:
-        """It precedes the opening of the message."""
-        if self._item is None or self._item.kind is not REASONING:
+    def _encode_part(self, kind: PartKind, text: str) -> bytes:
+        if kind is PartKind.CONTENT:
+            return self._open_item(MESSAGE) + self._encode_delta(text)
+        if kind is PartKind.ARGUMENTS:
+            return self._encode_delta(text)
+        parser = self._splitter.parser
+        assert parser is not None, f"a stream without tools has a part of {kind=}"
+        if kind is PartKind.CALL_END:
+            return self._close_item(parser.calls[self._call_count - 1].arguments, is_complete=True)
+        events = self._close_item(parser.content, is_complete=True) if self._item else b""
+        self._call_count += 1
+        return events + self._add_item(CallItem(self._info.receipt, self._call_count - 1, text, self._item_count))
+
+    def _open_item(self, kind: ItemKind) -> bytes:
+        """An open item is of that kind already."""
+        return b"" if self._item else self._add_item(OutputItem(kind, self._info.receipt, self._item_count))
+
+    def _add_item(self, item: OutputItem | CallItem) -> bytes:
+        self._item, self._item_count = item, self._item_count + 1
+        return b"".join(self._encode_event(name, **fields) for name, fields in item.list_opening_events())
+
+    def _encode_delta(self, text: str) -> bytes:
+        assert self._item is not None
+        self._sequence_number += 1
+        if self._sequence_number <= self._starting_after:
             return b""
-        answer = self._splitter.build_answer(self._output.read_text(), self._output.row.next_offset)
-        return self._close_item(answer.reasoning, is_complete=is_complete)
+        return self._item.format_delta(b"%d" % self._sequence_number, encode_json(text))
 
     def _close_item(self, text: str, *, is_complete: bool) -> bytes:
         assert self._item is not None
-        events = self._item.list_closing_events(text, is_complete=is_complete)
+        events, self._item = self._item.list_closing_events(text, is_complete=is_complete), None
         return b"".join(self._encode_event(name, **fields) for name, fields in events)
+
+    def _close_last_item(self, answer: Answer) -> bytes:
+        if not answer.calls:
+            return self._open_item(MESSAGE) + self._close_item(answer.content, is_complete=self._has_stopped)
+        return self._close_item(answer.calls[-1].arguments, is_complete=False) if self._item else b""
 
     def _encode_event(self, event_type: str, **fields: object) -> bytes:
         self._sequence_number += 1
@@ -166,6 +193,7 @@ def build_response(info: StreamInfo, status: str) -> dict[str, object]:
         "parallel_tool_calls": False,
         "tool_choice": "none",
         "tools": [],
+        **(attributes.constraint_fields or {}),
         "output": [],
         "usage": None,
         "error": None,
@@ -195,16 +223,17 @@ def build_ended_response(info: StreamInfo, answer: Answer, end: StreamEnd) -> di
 
 
 def _list_ended_items(receipt: str, answer: Answer, end: StreamEnd) -> list[dict[str, object]]:
-    """There is always a message."""
-    message = OutputItem(MESSAGE, receipt).build_ended_item(answer.content, is_complete=end.reason == "stop")
-    if not answer.reasoning:
-        return [message]
-    is_complete = _is_reasoning_complete(answer, end)
-    return [OutputItem(REASONING, receipt).build_ended_item(answer.reasoning, is_complete=is_complete), message]
-
-
-def _is_reasoning_complete(answer: Answer, end: StreamEnd) -> bool:
-    return end.reason == "stop" or not answer.ends_in_reasoning
+    """There is always a message or a call."""
+    items = []
+    if answer.reasoning:
+        is_complete = end.reason == "stop" or not answer.ends_in_reasoning
+        items.append(OutputItem(REASONING, receipt).build_ended_item(answer.reasoning, is_complete=is_complete))
+    if answer.content or not answer.calls:
+        is_complete = end.reason == "stop" or bool(answer.calls)
+        items.append(OutputItem(MESSAGE, receipt).build_ended_item(answer.content, is_complete=is_complete))
+    for index, call in enumerate(answer.calls):
+        items.append(CallItem(receipt, index, call.name).build_ended_item(call.arguments, is_complete=call.is_complete))
+    return items
 
 
 def _format_event(event_type: str, sequence_number: int, fields: dict[str, object]) -> bytes:

@@ -11,6 +11,7 @@ import msgspec
 
 from nobleflow.bench.history import CancelRecord, RequestRecord
 from nobleflow.bench.load import chat_api, native_api, responses_api
+from nobleflow.bench.load.constraints import MIN_ANSWER_TOKENS, SCHEMA_FIELDS, TOOL_FIELDS
 from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.prompts import TOKEN_ID_BYTES, PromptMessage
 from nobleflow.bench.load.reader import RETRY_DELAY_RANGE_SECONDS, Reader, is_retryable
@@ -97,6 +98,8 @@ class Client:
         fields: dict[str, object] = {limit_name: plan.max_tokens, "seed": plan.answer_token_count}
         if plan.is_priority:
             fields["service_tier"] = "priority"
+        if plan.is_constrained and plan.answer_token_count >= MIN_ANSWER_TOKENS:
+            fields |= SCHEMA_FIELDS if self.context.settings.api == "native" else TOOL_FIELDS
         body = msgspec.json.encode({"model": SIMULATED_MODEL.name, **prompt_fields, **fields})
         head = (
             f"POST {_CREATE_PATHS[self.context.settings.api]} HTTP/1.1\r\nHost: nobleflow\r\n"

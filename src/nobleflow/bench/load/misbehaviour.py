@@ -2,6 +2,7 @@
 
 from array import array
 
+from nobleflow.bench.load.constraints import VIOLATING_TOKEN_ID
 from nobleflow.bench.load.offload import LendingGenerator
 from nobleflow.bench.load.recorded_agent import RecordedAgent
 from nobleflow.bench.workload import Misbehaviour
@@ -19,7 +20,9 @@ class MisbehavingGenerator(LendingGenerator):
         super().update_job(job)
         if self.writes_invalid_tokens:
             token_ids = self._jobs[job].remaining_token_ids
-            token_ids[:] = array("I", [INVALID_TOKEN_ID]) * len(token_ids)
+            token_ids[:] = array("I", [VIOLATING_TOKEN_ID if job.request.grammar else INVALID_TOKEN_ID]) * len(
+                token_ids
+            )
 
 
 class MisbehavingAgent(RecordedAgent):

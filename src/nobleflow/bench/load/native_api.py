@@ -7,6 +7,7 @@ from bench_fastpath import encode_json_array
 from msgspec import Struct
 
 from nobleflow.bench.history import compute_prompt_digest
+from nobleflow.bench.load.constraints import DELIMITER_TEXTS
 from nobleflow.bench.load.events import Accepted, End, ErrorDocument, Event, Failure, Tokens
 from nobleflow.bench.load.prompts import PromptMessage
 from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
@@ -65,6 +66,7 @@ def _decode_tokens(event_id: bytes | None, data: bytes) -> Tokens:
     if not 0 < token_count == len(tokens.texts) or int(event_id or b"") != tokens.offset + token_count - 1:
         raise ValueError(f"event id={event_id!r} has offset={tokens.offset}, {token_count=}, {tokens.texts=}")
     for token_id, text in zip(tokens.token_ids, tokens.texts, strict=True):
-        if not 0 <= token_id < WORD_TOKEN_COUNT or text != WORD_TEXTS[token_id % len(WORD_TEXTS)]:
+        is_word = 0 <= token_id < WORD_TOKEN_COUNT
+        if text != (WORD_TEXTS[token_id % len(WORD_TEXTS)] if is_word else DELIMITER_TEXTS.get(token_id)):
             raise ValueError(f"{token_id=} is not the word {text[:40]!r}")
     return Tokens(tokens.offset, tokens.token_ids)

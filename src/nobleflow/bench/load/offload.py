@@ -19,6 +19,7 @@ from bench_fastpath import (
     draw_token_ids,
 )
 
+from nobleflow.bench.load.constraints import insert_delimiters
 from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.simulated_model import WORD_TOKEN_COUNT
 from nobleflow.protocol.worker import MAX_RUN_TOKENS, REPORT_INTERVAL_SECONDS, ClaimResult, Ping, RouterFrame, Welcome
@@ -74,7 +75,13 @@ class LendingGenerator(SimulatedGenerator):
             self._move_timer(self.step_end_time)
 
     def _generate_tokens(self, state: SimulatedJob, token_count: int) -> MutableSequence[int]:
-        return array("I", draw_token_ids(state.nonce, token_count, WORD_TOKEN_COUNT))
+        token_ids = array("I", draw_token_ids(state.nonce, token_count, WORD_TOKEN_COUNT))
+        if state.job.request.grammar and not state.job.request.tools:
+            insert_delimiters(token_ids, len(state.job.prefix_token_ids))
+        return token_ids
+
+    def _needs_sampler(self, job: Job) -> bool:
+        return False
 
     def _count_steady_steps(self) -> int:
         is_on_time = self.slowdown_factor == 1 and self._due_time == self.step_end_time and not self._is_suspended

@@ -15,7 +15,7 @@ from nobleflow.bench.load.worker_recorder import WorkerRecorder
 from nobleflow.bench.schedule import WorkerFaultEvent, WorkerPlan, get_position_index
 from nobleflow.bench.workload import WorkerDrop, WorkerMisbehaviour, WorkerOutage, WorkerPause, WorkerSlowdown
 from nobleflow.protocol.credentials import compute_max_slots, sign_worker_credential
-from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.generation import GRAMMAR, SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_cache import SimulatedCache
@@ -79,6 +79,7 @@ class SimulatedWorker:
             standby_slot_count=plan.worker_class.standby_slots,
             extra_sequence_count=context.settings.workload.fleet.extra_sequences,
             shared_context_tokens=plan.worker_class.slots * context.settings.workload.requests.context_tokens,
+            capabilities=(GRAMMAR,) if context.settings.workload.clients.constrained_share else (),
         )
         self._generator = MisbehavingGenerator(
             profile,

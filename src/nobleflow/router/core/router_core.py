@@ -15,11 +15,13 @@ from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Probe, Reachability
 from nobleflow.cluster.slow_disks import needs_slow_disks
 from nobleflow.cluster.topology import list_nearest_peers
+from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.decoding import VocabularyTable
 from nobleflow.dataplane.ingress import Ingress
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.dataplane.writers import WriterTable
+from nobleflow.grammar.messages import GrammarProcesses
 from nobleflow.journal.consensus.fences import CONFIRMATION_LIFETIME_SECONDS, LEDGER_TIMEOUT_SECONDS
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
@@ -66,6 +68,7 @@ from nobleflow.scheduling.workers.session import WorkerSession
 from nobleflow.streams.admission.prompt_quota import PromptQuota
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader.context import LeaderContext
+from nobleflow.streams.leader.grammars import GrammarVerification
 from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.messages import ReaderMessage, SourceMessage
 from nobleflow.streams.metrics import StreamMetrics
@@ -128,6 +131,7 @@ class RouterCore:
         membership: MembershipView,
         ledger: LedgerPort,
         cluster_version: ClusterVersion,
+        grammar_processes: GrammarProcesses,
         host: CoreHost,
     ) -> None:
         self._config = config
@@ -202,6 +206,14 @@ class RouterCore:
             TokenStore(vocabulary_table, random),
             self._writers,
             PromptQuota(config.max_wallet_prompt_bytes, config.retention_seconds),
+            GrammarVerification(
+                grammar_processes,
+                self._writers,
+                vocabulary_table,
+                random,
+                self._run_grammar_input,
+                self._accept_verified_runs,
+            ),
             self._sessions.cache_deletions,
         )
         self._handoff_deadlines = context.handoff_deadlines
@@ -610,6 +622,19 @@ class RouterCore:
                 else:
                     stream.handle_short_pause(now, verifies_remote_readers=pause is Pause.STOPPED)
             self._pauses.restart_measurement()
+
+    def _run_grammar_input(self, handle_input: Callable[[float], None]) -> None:
+        now = self._clock.monotonic()
+        self._detect_pause(now, is_timer=False)
+        handle_input(now)
+        if not self._ticks.tick_seconds:
+            self._send_messages()
+
+    def _accept_verified_runs(self, batch: RunBatch, may_end_stall: bool, now: float) -> None:
+        """Other runs wait for the next tick, because an extra entry costs every member a write."""
+        self._table.accept_runs(batch, now, is_verified=True)
+        if may_end_stall:
+            self._ticks.request_proposal()
 
     def _dispatch_messages(self, sender_id: ProcessId, messages: Sequence[Any]) -> None:
         now = self._clock.monotonic()

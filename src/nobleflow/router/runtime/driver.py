@@ -1,6 +1,7 @@
 """Drives the sans-I/O core and membership of one process with real timers and peer links."""
 
 import asyncio
+import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from nobleflow.cluster.messages import MembershipMessage
 from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_frame
 from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
+from nobleflow.grammar.processes import ForkServer
 from nobleflow.journal.storage.interface import Storage
 from nobleflow.network.addresses import format_address
 from nobleflow.network.link import LinkOptions
@@ -91,6 +93,8 @@ class Driver:
             ),
         )
         self.caller = PeerCaller(info.process_id, self._send_frame, answer_request)
+        # This process may be bound to one CPU, and its supervisor is not.
+        self.grammar_processes = ForkServer(os.sched_getaffinity(os.getppid()))
         core = RouterCore(
             config=config,
             info=info,
@@ -101,6 +105,7 @@ class Driver:
             membership=RetiringMembership(self.membership) if info.is_retiring else self.membership,
             ledger=ledger,
             cluster_version=cluster_version,
+            grammar_processes=self.grammar_processes,
             host=self,
         )
         self.core = guard_methods(core)

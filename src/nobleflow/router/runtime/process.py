@@ -13,6 +13,7 @@ from pathlib import Path
 from nobleflow.api.authentication import close_revoked_requests
 from nobleflow.api.context import ApiContext
 from nobleflow.api.earnings_publisher import publish_earnings
+from nobleflow.api.grammar_compiler import GrammarCompiler
 from nobleflow.api.redirects import serve_weight
 from nobleflow.api.server import ApiServer
 from nobleflow.api.worker_endpoint import WorkerEndpoint
@@ -187,6 +188,7 @@ class RouterProcess:
             cluster_version=self._cluster_version,
             secrets=security.secrets,
             models=config.models,
+            grammar_compiler=GrammarCompiler(self._driver.grammar_processes),
             cors_origins=config.cors_origins,
             priority_wallet_ids=frozenset(config.priority_wallet_ids),
             moderator=create_moderator(config, config_channel.state.moderation_token, self._vocabularies),

@@ -22,6 +22,7 @@ from nobleflow.streams.records import Record
 from nobleflow.streams.vocabularies import VocabularyCatalog
 
 if TYPE_CHECKING:
+    from nobleflow.streams.leader.grammars import GrammarVerification
     from nobleflow.streams.leader.stream_leader import StreamLeader
     from nobleflow.streams.readers.reader import Reader
 
@@ -64,6 +65,7 @@ class LeaderContext:
     token_store: TokenStore
     writers: "WriterTable[StreamLeader]"
     prompt_quota: PromptQuota
+    grammars: "GrammarVerification"
     cache_deletions: CacheDeletions
     unpaid_work: UnpaidWork = field(default_factory=UnpaidWork)
     reader_grants: GrantTable = field(default_factory=GrantTable)

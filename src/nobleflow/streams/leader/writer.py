@@ -25,6 +25,7 @@ class StreamWriter:
     __slots__ = (
         "_context_end",
         "_context_tokens",
+        "_grammars",
         "_has_stop_match",
         "_is_enabled",
         "_is_fenced",
@@ -38,7 +39,7 @@ class StreamWriter:
         self, context: LeaderContext, leader: "StreamLeader", segment: RecordSink, max_tokens: int, now: float
     ) -> None:
         """Continue from the committed state. The writer takes tokens once it has a vocabulary and is enabled."""
-        self._table = context.writers
+        self._table, self._grammars = context.writers, context.grammars
         self._state = state = leader.state
         model = _find_model(context.config.models, state.opening.request.model)
         self._context_tokens = state.opening.request.context_tokens or model.context_tokens
@@ -55,6 +56,8 @@ class StreamWriter:
             leaderless_seconds = 0.0 if row.is_paced else now - segment.missed_heartbeat_at
             row.epoch_started_at = now - self._estimate_epoch_age(context, leaderless_seconds, now)
         self._set_context_end(state.prompt_token_count)
+        if state.opening.request.required_capability and state.end is None:
+            context.grammars.add_stream(leader, row)
 
     def _estimate_epoch_age(self, context: LeaderContext, leaderless_seconds: float, now: float) -> float:
         """`assigned_at` is from another router's clock, so only this process's durations count."""
@@ -157,6 +160,8 @@ class StreamWriter:
         return reason
 
     def release(self) -> None:
+        if self.row.matcher_index:
+            self._grammars.remove_stream(self.row)
         self.row = self._table.release_writer(self.row)
 
     def _check_early_finish(self, reason: FinishReason) -> None:

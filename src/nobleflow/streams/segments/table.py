@@ -260,6 +260,8 @@ class Segment:
         stream.epoch_known_at = self._table.context.clock.monotonic()
 
     def add_stream(self, opening: Open) -> StreamState:
+        if opening.request.required_capability:  # A follower then verifies tokens at once after a takeover.
+            self._table.context.grammars.prepare_processes()
         index = opening.stream_index
         state = self.streams[index] = StreamState(opening, self._table.context.token_store)
         if index >= len(self._log_indexes):
@@ -339,10 +341,15 @@ class SegmentTable:
 
     def receive_runs(self, batch: RunBatch, now: float) -> None:
         """Propose the tokens that pass their streams' fences, and only then any END that they cause."""
-        writers = self.context.writers
-        for leader in writers.list_unproven_owners(batch):
+        for leader in self.context.writers.list_unproven_owners(batch):
             leader.require_proof(now)
-        accepted_batches, events = writers.accept_runs(batch, now)
+        if self.context.grammars.stream_count:
+            self.context.grammars.submit_runs(batch, now)
+        self.accept_runs(batch, now, is_verified=False)
+
+    def accept_runs(self, batch: RunBatch, now: float, *, is_verified: bool) -> None:
+        writers = self.context.writers
+        accepted_batches, events = writers.accept_runs(batch, now, is_verified=is_verified)
         for segment_number, accepted_batch in accepted_batches:
             self._segments_by_number[segment_number].propose_tokens(accepted_batch)
         for kind, handle, value in events:

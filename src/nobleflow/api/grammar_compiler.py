@@ -1,0 +1,78 @@
+"""Has each new schema compiled in a process of its own, before anything is reserved for its request."""
+
+import asyncio
+import hashlib
+from collections import OrderedDict
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from nobleflow.grammar.messages import MAX_COMPILE_SECONDS, Compilation, CompileGrammar, GrammarProcesses, Reply
+from nobleflow.protocol.errors import RequestError
+
+MAX_COMPILATIONS = 4
+"""At a time, of which a wallet has one."""
+MAX_WAIT_SECONDS = 5.0
+_MAX_CACHED_CHARACTERS = 16 << 20
+_ENTRY_OVERHEAD = 1024
+_TOO_COMPLEX = Compilation(
+    error=f"a schema is too complex: compiling it takes over {MAX_COMPILE_SECONDS:g} s, or too much memory or stack"
+)
+
+
+class GrammarCompiler:
+    def __init__(self, processes: GrammarProcesses) -> None:
+        self._processes = processes
+        self._results: OrderedDict[bytes, Compilation] = OrderedDict()
+        self._cached_size = 0
+        self._semaphore = asyncio.Semaphore(MAX_COMPILATIONS)
+        self._wallet_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+
+    async def compile_grammar(self, wallet_id: str, request: CompileGrammar) -> Compilation:
+        """Raise RequestError unless the result has a grammar."""
+        digest = hashlib.sha256(msgspec.msgpack.encode(request)).digest()
+        if result := self._results.get(digest):
+            self._results.move_to_end(digest)
+        else:
+            # A client that disconnects must not free its wallet's lock while the process runs.
+            result = await asyncio.shield(self._compile_in_turn(wallet_id, digest, request))
+        if result is None:
+            raise RequestError("overloaded", "this router cannot compile another schema now")
+        if result.error:
+            raise RequestError("invalid", result.error, result.parameter)
+        return result
+
+    async def _compile_in_turn(self, wallet_id: str, digest: bytes, request: CompileGrammar) -> Compilation | None:
+        lock = self._wallet_locks.setdefault(wallet_id, asyncio.Lock())
+        try:
+            async with asyncio.timeout(MAX_WAIT_SECONDS) as timeout, lock, self._semaphore:
+                timeout.reschedule(None)
+                if (result := self._results.get(digest)) is None and (result := await self._run_process(request)):
+                    self._store_result(digest, result)
+                return result
+        except TimeoutError:
+            return None
+
+    async def _run_process(self, request: CompileGrammar) -> Compilation | None:
+        """Return None if the process did not start."""
+        reply: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
+
+        def finish(result: Reply | None) -> None:
+            channel.close()
+            if not reply.done():
+                reply.set_result(result)
+
+        channel = self._processes.open_channel(
+            finish, lambda status: finish(_TOO_COMPLEX if status else None), is_shared=False
+        )
+        channel.send_request(request)
+        result = await reply
+        assert result is None or isinstance(result, Compilation)
+        return result
+
+    def _store_result(self, digest: bytes, result: Compilation) -> None:
+        if digest not in self._results:
+            self._results[digest] = result
+            self._cached_size += len(result.grammar) + _ENTRY_OVERHEAD
+        while self._cached_size > _MAX_CACHED_CHARACTERS:
+            self._cached_size -= len(self._results.popitem(last=False)[1].grammar) + _ENTRY_OVERHEAD

@@ -1,0 +1,88 @@
+"""Builds a request's grammar, or says why no worker could follow it. It runs in a process that may crash."""
+
+import json
+import re
+import time
+from random import Random
+from typing import Any
+
+from nobleflow.grammar.matcher import create_matcher, describe_error, list_allowed_bytes
+from nobleflow.grammar.messages import Compilation, CompileGrammar, SchemaSource
+from nobleflow.protocol.grammars import CallableTool, CallOptions, build_grammar, build_value_grammar
+
+MAX_SCHEMA_DEPTH = 64
+"""Of JSON objects and arrays, so a nested property counts twice."""
+MAX_REFERENCE_TARGETS = 256
+_EXPENSIVE_SECONDS = 0.025
+_TRIAL_BYTE_COUNT = 48
+_LOOKAROUND = re.compile(r"\(\?<?[=!]")
+
+
+class _SchemaError(Exception):
+    def __init__(self, source: SchemaSource, cause: str) -> None:
+        super().__init__(f"the schema in {source.parameter} is not supported: {cause}")
+        self.parameter = source.parameter
+
+
+def compile_grammar(request: CompileGrammar) -> Compilation:
+    try:
+        schema = _load_schema(request.schema) if request.schema else None
+        tools = [CallableTool(tool.tool_name, _load_schema(tool), tool.is_strict) for tool in request.tools]
+    except _SchemaError as error:
+        return Compilation(error=str(error), parameter=error.parameter)
+    tools = [tool for tool, source in zip(tools, request.tools, strict=True) if source.is_allowed]
+    calls = None
+    if request.tool_format:
+        calls = CallOptions(request.tool_format, tools, request.is_call_required, request.allows_parallel_calls)
+    grammar, started_at = build_grammar(schema, calls, request.reasoning), time.thread_time()
+    if (matcher := create_matcher(grammar)).is_error():
+        return Compilation(error=f"the schemas are not supported together: {describe_error(matcher)}")
+    return Compilation(grammar, is_expensive=time.thread_time() - started_at > _EXPENSIVE_SECONDS)
+
+
+def _load_schema(source: SchemaSource) -> dict[str, Any]:
+    try:
+        schema = json.loads(source.text, object_hook=None if source.is_strict else _remove_lookaround)
+    except RecursionError:
+        raise _SchemaError(source, f"its depth exceeds {MAX_SCHEMA_DEPTH}") from None
+    except ValueError as error:
+        raise _SchemaError(source, str(error)) from None
+    if not isinstance(schema, dict):
+        raise _SchemaError(source, "it must be a JSON object")
+    if source.tool_name and schema.setdefault("type", "object") != "object":
+        raise _SchemaError(source, "its type must be object")
+    _check_structure(source, schema)
+    _try_schema(source, schema)
+    return schema
+
+
+def _remove_lookaround(node: dict[str, Any]) -> dict[str, Any]:
+    """llguidance refuses such a pattern even when it is lenient, and Zod writes one for each e-mail address."""
+    if isinstance(pattern := node.get("pattern"), str) and _LOOKAROUND.search(pattern):
+        del node["pattern"]
+    return node
+
+
+def _check_structure(source: SchemaSource, schema: dict[str, Any]) -> None:
+    nodes: list[Any] = [schema]
+    targets = set()
+    for _ in range(MAX_SCHEMA_DEPTH):
+        targets |= {str(node["$ref"]) for node in nodes if isinstance(node, dict) and "$ref" in node}
+        children = (child for node in nodes for child in (node.values() if isinstance(node, dict) else node))
+        nodes = [child for child in children if isinstance(child, dict | list)]
+    if nodes:
+        raise _SchemaError(source, f"its depth exceeds {MAX_SCHEMA_DEPTH}")
+    if len(targets) > MAX_REFERENCE_TARGETS:
+        raise _SchemaError(source, f"it has {len(targets)} different values of $ref, over {MAX_REFERENCE_TARGETS}")
+
+
+def _try_schema(source: SchemaSource, schema: dict[str, Any]) -> None:
+    """Write the start of a random value, because llguidance does much of its work only then."""
+    matcher, random = create_matcher(build_value_grammar(schema, is_strict=source.is_strict)), Random(0)
+    for _ in range(_TRIAL_BYTE_COUNT):
+        if not (allowed_bytes := list_allowed_bytes(matcher)):
+            break
+        matcher.consume_token(random.choice(allowed_bytes))
+    if matcher.is_error():
+        cause = describe_error(matcher)
+        raise _SchemaError(source, "no value fits it" if cause.startswith("NoExtension") else cause)

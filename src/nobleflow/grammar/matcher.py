@@ -1,0 +1,62 @@
+"""llguidance over single bytes. That accepts the same answers as over a model's tokens, and needs no vocabulary."""
+
+import re
+from collections.abc import Iterable
+from functools import cache
+from typing import cast
+
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+
+from nobleflow.grammar.messages import TRIGGER_BYTE
+from nobleflow.protocol.grammars import CONTROL_TOKEN_PATTERN
+
+_END_TOKEN_ID = 256
+_LIMITS = LLParserLimits(precompute_large_lexemes=False, verbose_errors=False)
+_ERROR_NOISE = re.compile(
+    r"at \d+\(\d+\): |failed to compile JSON schema: |Parser Error: |\. Enable 'coerce_one_of'.*|; consider making.*"
+)
+"""Locations in the grammar, and advice that a client cannot follow."""
+_MAX_ERROR_LENGTH = 300
+
+
+class _ByteVocabulary:
+    """The attributes that llguidance reads. It treats a token that begins with the byte 255 as special."""
+
+    tokens = (*(bytes([value]) for value in range(TRIGGER_BYTE)), b"\xff<trigger>", b"\xff<end>")
+    eos_token_id = _END_TOKEN_ID
+    bos_token_id = None
+
+    def __call__(self, text: bytes) -> list[int]:
+        return []
+
+
+@cache
+def get_byte_tokenizer() -> LLTokenizer:
+    return LLTokenizer(TokenizerWrapper(_ByteVocabulary()), slices=[])
+
+
+def create_matcher(grammar: str) -> LLMatcher:
+    """The matcher is in its error state if `grammar` is invalid."""
+    byte_grammar = CONTROL_TOKEN_PATTERN.sub(f"<[{TRIGGER_BYTE}]>", grammar)
+    return LLMatcher(get_byte_tokenizer(), byte_grammar, log_level=0, limits=_LIMITS)
+
+
+def consume_bytes(matcher: LLMatcher, data: bytes) -> bool:
+    return matcher.consume_tokens(cast("list[int]", data))
+
+
+def allows_bytes(matcher: LLMatcher, data: bytes) -> bool:
+    return matcher.validate_tokens(cast("list[int]", data)) == len(data)
+
+
+def list_allowed_bytes(matcher: LLMatcher, candidates: Iterable[int] = range(_END_TOKEN_ID)) -> list[int]:
+    mask = matcher.compute_logit_bias()
+    return [value for value in candidates if mask[value]]
+
+
+def describe_error(matcher: LLMatcher) -> str:
+    """Leave out the lines that quote the grammar."""
+    lines = (
+        line for line in matcher.get_error().splitlines() if not re.match(r"\s*(\d+ \||\^+$|<non-verbose/>)", line)
+    )
+    return _ERROR_NOISE.sub("", " ".join(map(str.strip, lines)))[:_MAX_ERROR_LENGTH]

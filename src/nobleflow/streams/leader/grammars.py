@@ -1,0 +1,218 @@
+"""Verifies the tokens of streams that have a grammar, before their writers get them. See journal/structured-output.md.
+
+One process has the matchers of all wallets. A wallet whose grammars exceed its limits is isolated in another for a
+time, so it delays only itself. A matcher is disposable: without one, runs are dropped until their stream's tokens have
+committed. A new one then replays those, and the worker sends the rest again.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import count
+from random import Random
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from nobleflow.dataplane.batches import Run, RunBatch
+from nobleflow.dataplane.decoding import VocabularyTable
+from nobleflow.dataplane.matchers import MatcherRow, MatcherTable, Submission
+from nobleflow.dataplane.tables import INDEX_MASK, view_rows
+from nobleflow.dataplane.writers import WriterEvent, WriterRow, WriterTable
+from nobleflow.grammar.messages import (
+    Failure,
+    GrammarChannel,
+    GrammarProcesses,
+    OpenMatcher,
+    Reply,
+    Verdicts,
+    VerifyRuns,
+)
+from nobleflow.protocol.grammars import CONTROL_TOKEN_PATTERN
+
+if TYPE_CHECKING:
+    from nobleflow.streams.leader.stream_leader import StreamLeader
+
+logger = logging.getLogger(__name__)
+
+ISOLATION_SECONDS = 600.0
+MAX_ISOLATED_PROCESSES = 8
+"""Further isolated wallets share the one that has the fewest matchers."""
+_WRITER_EVENTS = {Failure.INVALID_TOKEN: WriterEvent.GRAMMAR_VIOLATION, Failure.EARLY_STOP: WriterEvent.EARLY_STOP}
+
+
+class _RequestGrammar(msgspec.Struct, gc=False):
+    grammar: str = ""
+
+
+_decode_grammar = msgspec.msgpack.Decoder(_RequestGrammar).decode
+
+
+@dataclass(slots=True, eq=False)
+class _Process:
+    number: int
+    is_shared: bool
+    channel: GrammarChannel = field(init=False)
+    streams: "dict[int, _Stream]" = field(default_factory=dict)
+    """By matcher id."""
+    submissions: deque[Submission] = field(default_factory=deque)
+    openings: list[OpenMatcher] = field(default_factory=list)
+    closed_ids: list[int] = field(default_factory=list)
+    """Both go with the next request."""
+
+
+@dataclass(slots=True, eq=False)
+class _Stream:
+    leader: "StreamLeader"
+    writer: WriterRow
+    row: MatcherRow = field(init=False)
+    process: _Process | None = None
+
+
+class GrammarVerification:
+    def __init__(
+        self,
+        processes: GrammarProcesses,
+        writers: "WriterTable[StreamLeader]",
+        vocabularies: VocabularyTable,
+        random: Random,
+        run_input: Callable[[Callable[[float], None]], None],
+        accept_runs: Callable[[RunBatch, bool, float], None],
+    ) -> None:
+        """`run_input` calls a handler of a process's output as for a peer's message, with the time.
+
+        `accept_runs` gets verified runs, whether one of them may end a stall, and the time.
+        """
+        self.prepare_processes = processes.prepare_processes
+        self.stream_count = 0
+        self._open_channel = processes.open_channel
+        self._writers = writers.table
+        self._matchers: MatcherTable[_Stream] = MatcherTable(writers.table, vocabularies, random)
+        self._run_input = run_input
+        self._accept_runs = accept_runs
+        self._processes: dict[str | None, _Process] = {}
+        """By the isolated wallet for which it was started. The key of the shared one is None."""
+        self._isolation_deadlines: dict[str, float] = {}
+        """By wallet."""
+        self._numbers = count(1)
+
+    def add_stream(self, leader: "StreamLeader", writer: WriterRow) -> None:
+        if grammar := _decode_grammar(leader.request.generation_request).grammar:
+            stream = _Stream(leader, writer)
+            stream.row = self._matchers.table.allocate_row(stream)
+            stream.row.trigger_token_id = int(match[1]) if (match := CONTROL_TOKEN_PATTERN.search(grammar)) else -1
+            writer.matcher_index = stream.row.handle & INDEX_MASK
+            self.stream_count += 1
+
+    def remove_stream(self, writer: WriterRow) -> None:
+        stream = self._find_stream(writer)
+        self._close_matcher(stream)
+        self._matchers.table.release_row(stream.row)
+        self.stream_count -= 1
+
+    def submit_runs(self, batch: RunBatch, now: float) -> None:
+        """Send the runs of these streams to their processes."""
+        for stream in dict.fromkeys(self._matchers.list_outdated_owners(batch)):
+            self._close_matcher(stream)
+            if stream.leader.state.token_count == stream.writer.next_offset:
+                self._open_matcher(stream, now)
+        gap_handles = []
+        for process in self._processes.values():
+            submission = self._matchers.submit_runs(batch, process.number)
+            gap_handles += submission.gap_handles
+            if submission.batch.runs or process.openings:
+                entries, data = submission.entries.tobytes(), submission.data.tobytes()
+                process.channel.send_request(VerifyRuns(process.openings, process.closed_ids, entries, data))
+                process.submissions.append(submission)
+                process.openings, process.closed_ids = [], []
+        for handle in gap_handles:
+            self._writers.get_owner(handle).handle_writer_event(WriterEvent.GAP, 0, now)
+
+    def _find_stream(self, writer: WriterRow) -> _Stream:
+        table = self._matchers.table
+        return table.get_owner(table.get_row(writer.matcher_index).handle)
+
+    def _open_matcher(self, stream: _Stream, now: float) -> None:
+        leader, writer, row = stream.leader, stream.writer, stream.row
+        process = stream.process = self._choose_process(leader, now)
+        row.matcher_id, row.channel_number, row.epoch = next(self._numbers), process.number, writer.epoch
+        row.sent_offset = row.verified_offset = writer.next_offset
+        process.streams[row.matcher_id] = stream
+        answer = self._matchers.encode_tokens(writer, leader.state.token_log.get_view().token_ids)
+        account = leader.request.wallet_id if process.is_shared else leader.receipt
+        grammar = _decode_grammar(leader.request.generation_request).grammar
+        process.openings.append(OpenMatcher(row.matcher_id, account, grammar, answer))
+
+    def _close_matcher(self, stream: _Stream) -> None:
+        if process := stream.process:
+            del process.streams[stream.row.matcher_id]
+            process.closed_ids.append(stream.row.matcher_id)
+            stream.process, stream.row.matcher_id = None, 0
+            if not (process.streams or process.is_shared):
+                self._remove_process(process)
+
+    def _choose_process(self, leader: "StreamLeader", now: float) -> _Process:
+        wallet_id = leader.request.wallet_id
+        is_isolated = leader.request.has_expensive_grammar or self._isolation_deadlines.get(wallet_id, now) > now
+        key = wallet_id if is_isolated else None
+        if key in self._processes:
+            return self._processes[key]
+        isolated_processes = [process for process in self._processes.values() if not process.is_shared]
+        if is_isolated and len(isolated_processes) >= MAX_ISOLATED_PROCESSES:
+            return min(isolated_processes, key=lambda process: len(process.streams))
+        process = self._processes[key] = _Process(next(self._numbers) % (1 << 31), is_shared=not is_isolated)
+        process.channel = self._open_channel(
+            lambda reply: self._run_input(partial(self._receive_verdicts, process, reply)),
+            lambda matcher_id: self._run_input(partial(self._handle_exit, process, matcher_id)),
+            is_shared=process.is_shared,
+        )
+        return process
+
+    def _remove_process(self, process: _Process) -> None:
+        process.channel.close()
+        self._processes = {key: other for key, other in self._processes.items() if other is not process}
+
+    def _receive_verdicts(self, process: _Process, reply: Reply, now: float) -> None:
+        assert isinstance(reply, Verdicts)
+        submission = process.submissions.popleft()
+        for stream, epoch, failure in self._list_failures(process, submission, reply):
+            if failure is Failure.TOO_COMPLEX:
+                self._handle_excess(stream, now)
+                continue
+            self._close_matcher(stream)
+            if stream.writer.is_open and stream.writer.epoch == epoch:
+                stream.writer.is_open = False
+                stream.leader.handle_writer_event(_WRITER_EVENTS[failure], 0, now)
+        self._accept_runs(submission.batch, self._matchers.confirm_runs(submission), now)
+
+    def _list_failures(
+        self, process: _Process, submission: Submission, verdicts: Verdicts
+    ) -> Iterator[tuple[_Stream, int, Failure]]:
+        """Skip the matchers that are closed by then."""
+        for index, failure in verdicts.failures:
+            if stream := process.streams.get(int(submission.entries[3 * index])):
+                yield stream, view_rows(Run, submission.batch.runs)[index].epoch, failure
+
+    def _handle_exit(self, process: _Process, matcher_id: int, now: float) -> None:
+        logger.warning("a grammar process has exited", extra={"streams": len(process.streams)})
+        if stream := process.streams.get(matcher_id):
+            self._handle_excess(stream, now)
+        for stream in list(process.streams.values()):
+            self._close_matcher(stream)
+        self._remove_process(process)
+
+    def _handle_excess(self, stream: _Stream, now: float) -> None:
+        process, leader, wallet_id = stream.process, stream.leader, stream.leader.request.wallet_id
+        assert process is not None
+        if not process.is_shared:
+            logger.warning("a grammar is too complex", extra={"receipt": leader.receipt})
+            self._close_matcher(stream)
+            leader.end_stream("invalid_prompt", now)
+            return
+        logger.info("isolating a wallet's grammars", extra={"wallet_id": wallet_id, "receipt": leader.receipt})
+        self._isolation_deadlines = {key: time for key, time in self._isolation_deadlines.items() if time > now}
+        self._isolation_deadlines[wallet_id] = now + ISOLATION_SECONDS
+        for other in [other for other in process.streams.values() if other.leader.request.wallet_id == wallet_id]:
+            self._close_matcher(other)

@@ -1,0 +1,158 @@
+"""The leader verifies the tokens of a stream that has a grammar, whatever fails."""
+
+import json
+from dataclasses import dataclass
+from random import Random
+
+import jsonschema
+import msgspec
+import pytest
+
+from nobleflow.protocol.generation import GRAMMAR
+from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID, FIRST_BYTE_TOKEN_ID
+from nobleflow.protocol.worker import Report
+from tests.simulation.cluster.behaviors import FinishEarly, Trait
+from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
+from tests.simulation.cluster.workloads import OTHER_WALLET_ID
+from tests.support.structured_output import PEOPLE
+
+LINE_FEED_TOKEN_ID = FIRST_BYTE_TOKEN_ID + ord("\n")
+
+
+@dataclass
+class ReplaceToken(Trait):
+    offset: int
+    token_id: int
+
+    def filter_sent(self, worker, frame):
+        for run in frame.runs if isinstance(frame, Report) else ():
+            if 0 <= self.offset - run.offset < len(run.token_ids):
+                run.token_ids = list(run.token_ids)
+                run.token_ids[self.offset - run.offset] = self.token_id
+        return [frame]
+
+
+class RewriteHistory(Trait):
+    """Follow each run with a repeat that has invalid tokens at the same offsets."""
+
+    def filter_sent(self, worker, frame):
+        if isinstance(frame, Report):
+            frame.runs += [
+                msgspec.structs.replace(run, token_ids=[LINE_FEED_TOKEN_ID] * len(run.token_ids)) for run in frame.runs
+            ]
+        return [frame]
+
+
+def add_worker(cluster, behavior=(), router_index=0):
+    worker = cluster.add_worker(router=cluster.routers[router_index], slot_count=4, decode_tokens_per_second=40)
+    worker.profile = msgspec.structs.replace(worker.profile, capabilities=(GRAMMAR,))
+    worker.restart(behavior)
+    cluster.advance_time(1.5)
+    return worker
+
+
+def open_stream(cluster, **fields):
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=1, constraint="people", **fields)
+    cluster.run_until(lambda: client.token_times)
+    return client
+
+
+def finish_stream(cluster, client):
+    """Return the causes of its handoffs."""
+    cluster.run_until(lambda: client.is_finished)
+    summary = cluster.query_stream(client.receipt)
+    assert summary.end.reason == "stop"
+    jsonschema.validate(json.loads("".join(client.texts)), PEOPLE)
+    return [assignment.cause for assignment in summary.assignments[1:]]
+
+
+def get_leader(cluster):
+    return cluster.routers[0].select_process()
+
+
+@pytest.mark.parametrize(
+    ("trait", "violation"),
+    [
+        (ReplaceToken(70, LINE_FEED_TOKEN_ID), "grammar_violation"),
+        (ReplaceToken(70, CONTROL_TOKEN_ID), "grammar_violation"),
+        (ReplaceToken(70, FIRST_BYTE_TOKEN_ID + 0xFF), "grammar_violation"),
+        (ReplaceToken(70, 999_999), "grammar_violation"),
+        (FinishEarly("stop", 70), "early_stop"),
+    ],
+    ids=["text", "control", "byte", "unknown", "stop"],
+)
+def test_invalid_output_replaces_the_worker_and_reaches_no_client(trait, violation):
+    cluster = SimulatedCluster().start()
+    add_worker(cluster, [trait])
+    client = open_stream(cluster)
+    honest_worker = add_worker(cluster)
+    assert finish_stream(cluster, client) == ["invalid"]
+    assert get_leader(cluster).core.metrics.invalid_output_counts == {violation: 1}
+    cluster.advance_time(2)
+    record = cluster.ledger.get_record(client.receipt)
+    assert (record.charged, record.worker_id) == (len(client.texts), honest_worker.worker_id)
+
+
+def test_repeat_with_other_tokens_is_ignored():
+    cluster = SimulatedCluster().start()
+    add_worker(cluster, [RewriteHistory()])
+    assert finish_stream(cluster, open_stream(cluster)) == []
+
+
+def test_new_leader_verifies_from_the_journaled_tokens():
+    cluster = SimulatedCluster().start()
+    add_worker(cluster, [ReplaceToken(100, LINE_FEED_TOKEN_ID)], router_index=1)
+    client = open_stream(cluster)
+    add_worker(cluster, router_index=2)
+    cluster.lose_router(cluster.routers[0])
+    assert len(client.texts) < 100
+    assert finish_stream(cluster, client) == ["invalid"]
+
+
+def test_tokens_that_await_their_verdict_at_a_handoff_are_not_journaled():
+    cluster = SimulatedCluster().start()
+    worker = add_worker(cluster)
+    client = open_stream(cluster)
+    add_worker(cluster)
+    (channel,) = get_leader(cluster).grammar_processes.channels
+    channel.is_paused = True
+    cluster.advance_time(0.3)
+    worker.drop()
+    token_count = len(client.texts)
+    cluster.advance_time(1)
+    assert len(client.texts) == token_count
+    channel.is_paused = False
+    channel.answer_requests()
+    assert finish_stream(cluster, client) == ["lost"]
+    assert cluster.query_stream(client.receipt).assignments[1].start_offset == token_count
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_stream_continues_without_a_handoff_whenever_its_grammar_process_exits(seed):
+    cluster, random = SimulatedCluster(seed=seed).start(), Random(seed)
+    add_worker(cluster)
+    client = open_stream(cluster)
+    for _ in range(8):
+        for channel in get_leader(cluster).grammar_processes.channels:
+            channel.is_paused = True
+            cluster.advance_time(random.uniform(0, 0.1))
+            if channel.is_open:
+                channel.crash()
+        cluster.advance_time(random.uniform(0, 0.6))
+    assert finish_stream(cluster, client) == []
+
+
+def test_grammar_that_crashes_its_process_is_isolated_and_then_ends_only_its_own_stream():
+    cluster = SimulatedCluster().start()
+    cluster.ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
+    add_worker(cluster)
+    hostile_client, client = open_stream(cluster, wallet_id=OTHER_WALLET_ID), open_stream(cluster)
+    processes = get_leader(cluster).grammar_processes
+    processes.channels[0].crash(processes.channels[0].matcher_ids[0])
+    cluster.advance_time(0.5)
+    channels = {channel.is_shared: channel for channel in processes.channels}
+    assert [len(channels[is_shared].matcher_ids) for is_shared in (False, True)] == [1, 1]
+    channels[False].crash(*channels[False].matcher_ids)
+    assert finish_stream(cluster, client) == []
+    assert hostile_client.end.reason == "invalid_prompt"
+    assert cluster.ledger.get_record(hostile_client.receipt).charged == len(hostile_client.texts)

@@ -1,0 +1,78 @@
+"""The budgets of a grammar process, and what the simulated generator writes."""
+
+import itertools
+import json
+from types import SimpleNamespace
+
+import jsonschema
+import pytest
+
+from nobleflow.grammar.matcher import consume_bytes, create_matcher
+from nobleflow.grammar.messages import RUN_ENTRY, Failure, OpenMatcher, VerifyRuns
+from nobleflow.grammar.verifier import SHARED_LIMITS, Verifier
+from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR, CallableTool, CallOptions, build_grammar
+from nobleflow.protocol.simulated_model import get_simulated_token
+from nobleflow.worker.simulated_grammar import GrammarSampler
+from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, TOOL_SCHEMAS, define_object
+
+
+@pytest.mark.parametrize(("uses_cpu", "expected_indexes"), [(True, [6, 8]), (False, [])], ids=["slow", "preempted"])
+def test_only_the_account_that_exceeds_its_budget_fails(uses_cpu, expected_indexes):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now, thread_time=lambda: clock.now * uses_cpu)
+
+    class Status(list):
+        def __setitem__(self, index, matcher_id):
+            clock.now += 0.02 * (matcher_id == 1 and is_open)
+
+    verifier, is_open = Verifier(SHARED_LIMITS, clock, Status(), lambda: None), False
+    opened = [OpenMatcher(number, str(number), JSON_OBJECT_GRAMMAR, b'{"') for number in (1, 2)]
+    verifier.verify_runs(VerifyRuns(opened, [], b"", b""))
+    is_open, entries = True, b"".join(RUN_ENTRY.pack(1 + index % 2, index + 1, False) for index in range(10))
+    verdicts = verifier.verify_runs(VerifyRuns([], [], entries, b"a" * 10))
+    assert verdicts.failures == [(index, Failure.TOO_COMPLEX) for index in expected_indexes]
+
+
+def write_answer(request, seed):
+    """Replace the sampler after every token."""
+    token_ids = []
+    while new_ids := GrammarSampler(request, token_ids, seed + len(token_ids), 30).sample_tokens():
+        token_ids += new_ids
+        assert len(token_ids) < 600
+    data = b"".join(get_simulated_token(token_id) or b"\xff" for token_id in token_ids)
+    matcher = create_matcher(request.grammar)
+    assert consume_bytes(matcher, data) and matcher.is_accepting()
+    return data
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        PEOPLE,
+        {"type": "object"},
+        {"type": "number"},
+        define_object(children={"type": "array", "items": {"$ref": "#"}}),
+        define_object(
+            day={"type": "string", "format": "date"},
+            code={"type": "string", "pattern": "^[a-z]{3}-\\d+$"},
+            text={"type": "string", "minLength": 20, "maxLength": 21},
+            unit={"enum": ["a", "ab", None, "<[9]>"]},
+        ),
+    ],
+)
+def test_simulated_answer_fits_its_schema(schema):
+    request = GenerationRequest([ChatMessage("user", "Hi")], grammar=build_grammar(schema))
+    answers = {write_answer(request, 1000 * seed) for seed in range(8)}
+    assert len(answers) > 1
+    for answer in answers:
+        jsonschema.validate(json.loads(answer), schema)
+
+
+@pytest.mark.parametrize("tool_format", TOOL_FORMATS, ids=lambda item: item.name)
+def test_simulated_model_calls_a_tool_unless_it_has_a_result(tool_format):
+    calls = CallOptions(tool_format, list(itertools.starmap(CallableTool, TOOL_SCHEMAS.items())))
+    for reasoning, schema, role in itertools.product(REASONING_FORMATS, (None, PEOPLE), ("user", "tool")):
+        answer = write_answer(
+            GenerationRequest([ChatMessage(role, "")], grammar=build_grammar(schema, calls, reasoning)), 0
+        )
+        assert (b'{"name": "greet' in answer, b"</think>" in answer) == (role == "user", bool(reasoning)), answer
