@@ -30,10 +30,14 @@ ClusterFactory = Callable[..., Awaitable[LocalCluster]]
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_runtest_setup() -> None:
-    """A full collection of what earlier tests left would stop this test's clients and proxies for seconds."""
-    gc.collect()
-    gc.freeze()
+def pytest_runtest_setup(item: pytest.Function) -> None:
+    """A full collection of what earlier tests left would stop a cluster test's clients and proxies for seconds.
+
+    Other tests do not freeze the heap, because that would keep the previous simulation's arenas mapped for ever.
+    """
+    if not {"start_cluster", "shared_cluster"}.isdisjoint(item.fixturenames):
+        gc.collect()
+        gc.freeze()
 
 
 @pytest.hookimpl(wrapper=True)
