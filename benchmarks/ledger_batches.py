@@ -3,6 +3,7 @@
     python -m benchmarks.ledger_batches DIRECTORY --batch-sizes 10 400 --workloads keys keyless retries
 
 Each request is a reservation and a later settlement. With `retries`, all are identical and every second is a retry.
+With `limited`, which needs the log, each also has a price and a `user`, and its API key has all limits.
 """
 
 import argparse
@@ -20,10 +21,14 @@ from benchmarks.page_faults.workload import create_ledger
 from nobleflow.ledger.service.transactions import LocalWriter
 from nobleflow.ledger.storage.interface import ALL_SHARDS
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
-from nobleflow.protocol.ledger import MAX_BULK_ITEMS, CreateWallets, KeylessAttempt, Reserve, Settle
+from nobleflow.protocol.keys import KeyLimits
+from nobleflow.protocol.ledger import MAX_BULK_ITEMS, CreateKey, CreateWallets, KeylessAttempt, Reserve, Settle
+from nobleflow.protocol.prices import StreamPrice
 from tests.integration.ledger.support import Database
 
 OPEN_RECEIPT_COUNT = 500
+MODEL, KEY_ID = "llama-3.1-8b-instruct", "key-0123456789abcdef"
+LIMITS = KeyLimits(10**9, 10**12, 10**11, (MODEL,))
 
 
 def generate_operations(workload: str, wallet_count: int) -> Iterator[Reserve | Settle]:
@@ -33,9 +38,12 @@ def generate_operations(workload: str, wallet_count: int) -> Iterator[Reserve | 
         is_retries, now = workload == "retries", int(time.time())
         wallet_id = f"wallet-{0 if is_retries or random.random() < 0.2 else random.randrange(wallet_count)}"
         receipt = build_receipt(segment_ids[index % 8], index // 8, wallet_id)
-        key = receipt if workload == "keys" else None
-        reserve = Reserve(receipt, wallet_id, "key-0123456789abcdef", 2000, False, key, random.randbytes(16), False)
-        reserve.model, reserve.created_at = "llama-3.1-8b-instruct", now
+        key = receipt if workload in ("keys", "limited") else None
+        reserve = Reserve(receipt, wallet_id, KEY_ID, 2000, False, key, random.randbytes(16), False)
+        reserve.model, reserve.created_at = MODEL, now
+        reserve.prompt_token_count = random.randrange(2000)
+        if workload == "limited":
+            reserve.price, reserve.user = StreamPrice(4, reserve.prompt_token_count, 70), f"user-{index % 1000}"
         if key is None:
             call_digest = bytes(16) if is_retries else random.randbytes(16)
             reserve.keyless_attempt = KeylessAttempt(call_digest, index % 2 * is_retries, f"attempt-{index}", now)
@@ -57,6 +65,8 @@ async def measure_run(database: Database, workload: str, batch_size: int, argume
         for start in range(0, arguments.wallets, MAX_BULK_ITEMS):
             wallet_ids = [f"wallet-{index}" for index in range(start, min(start + MAX_BULK_ITEMS, arguments.wallets))]
             await writer.commit_transaction([CreateWallets(wallet_ids, 10**11)], ALL_SHARDS)
+            if workload == "limited":
+                await writer.commit_transaction([CreateKey(id_, KEY_ID, LIMITS) for id_ in wallet_ids], ALL_SHARDS)
         operations = generate_operations(workload, arguments.wallets)
         batch_count = arguments.operations // batch_size
         batches = [list(itertools.islice(operations, batch_size)) for _ in range(batch_count)]
@@ -71,7 +81,7 @@ async def measure_run(database: Database, workload: str, batch_size: int, argume
 
 async def run_benchmark(arguments: argparse.Namespace) -> None:
     for workload, batch_size, _ in itertools.product(arguments.workloads, arguments.batch_sizes, range(arguments.runs)):
-        for name in "tables", "log":
+        for name in ("log",) if workload == "limited" else ("tables", "log"):
             database = Database(arguments.directory / name, has_log=name == "log")
             try:
                 result = await measure_run(database, workload, batch_size, arguments)
@@ -83,7 +93,7 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--workloads", nargs="+", choices=["keys", "keyless", "retries"], default=["keys"])
+    parser.add_argument("--workloads", nargs="+", choices=["keys", "keyless", "retries", "limited"], default=["keys"])
     parser.add_argument("--batch-sizes", type=int, nargs="+", default=[10, 400])
     parser.add_argument("--wallets", type=int, default=20_000)
     parser.add_argument("--operations", type=int, default=20_000, help="in each run")

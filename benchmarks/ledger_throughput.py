@@ -44,6 +44,7 @@ from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import (
     Audit,
+    GetUsage,
     GetWallets,
     ListReceipts,
     ListSelfDealing,
@@ -283,6 +284,8 @@ async def run_scans(client: LedgerClient, arguments: argparse.Namespace) -> None
         ListWorkerAccounts(),
         ListSelfDealing(0, 5000),
     ]
+    if arguments.log:
+        lists += [GetUsage(0, wallet_id="wallet-1"), GetUsage(0, group_by=("hour", "model")), GetUsage(0, limit=20_000)]
     for operation in lists * arguments.lists_under_load + [Audit()] * arguments.audit_under_load:
         start = time.monotonic()
         result = await client.execute(operation, None)

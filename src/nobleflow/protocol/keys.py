@@ -53,6 +53,8 @@ class KeyAccount(Struct, array_like=True, gc=False):
 
     def advance_time(self, unix_time: float) -> None:
         """Call it before the buckets are read or changed. A clock that steps back drains nothing."""
+        if unix_time == self.updated_at:
+            return
         limits, minutes = self.limits or NO_LIMITS, max(unix_time - self.updated_at, 0.0) / MINUTE_SECONDS
         self.used_requests = _drain_bucket(self.used_requests, limits.requests_per_minute, minutes)
         self.used_tokens = _drain_bucket(self.used_tokens, limits.tokens_per_minute, minutes)
