@@ -3,6 +3,8 @@
 from itertools import count
 from random import Random
 
+from msgspec.structs import replace
+
 from nobleflow.protocol.versions import SUPPORTED_VERSIONS, ClusterVersion
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.checker import PromiseChecker
@@ -39,6 +41,7 @@ class SimulatedCluster:
         self.routers = [self._build_router(index, count) for index, count in enumerate(process_counts)]
         self.lost_routers = []
         self.workers = []
+        self.worker_capabilities = ()
         self.clients = []
         self._last_action_at = 0.0
         self._key_numbers = count()
@@ -74,7 +77,8 @@ class SimulatedCluster:
             self.network.blocked_links += [(router.router_id, other.router_id), (other.router_id, router.router_id)]
 
     def add_worker(self, *, router=None, round_trip_seconds=0.04, cache_tokens=None, **profile):
-        worker = Worker(self, f"worker{len(self.workers)}", build_profile(**profile), round_trip_seconds)
+        profile = replace(build_profile(**profile), capabilities=self.worker_capabilities)
+        worker = Worker(self, f"worker{len(self.workers)}", profile, round_trip_seconds)
         worker.cache_tokens = cache_tokens
         if router:
             worker.router_urls = [router.url]

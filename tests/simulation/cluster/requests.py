@@ -92,7 +92,10 @@ class StreamRequest:
         if self.constraint in ("tools", "words"):
             body["tools"] = TOOLS
         if self.constraint == "words":
-            messages.append({"role": "tool", "tool_call_id": "call", "content": "Done"})
+            item = {"type": "function_call_output", "call_id": "call", "output": "Done"}
+            messages += [
+                item if self.api == "responses" else {"role": "tool", "tool_call_id": "call", "content": "Done"}
+            ]
         elif self.constraint == "people":
             output_format = {"type": "json_schema", "schema": PEOPLE}
             is_nested = self.api == "responses"

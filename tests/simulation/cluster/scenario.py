@@ -6,12 +6,14 @@ from functools import partial
 from math import inf
 from random import Random
 
+from nobleflow.protocol.generation import GRAMMAR
 from nobleflow.protocol.prices import ModelPrice
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.attrition import run_attrition
 from tests.simulation.cluster.behaviors import draw_behavior
 from tests.simulation.cluster.client_actions import run_client_actions
 from tests.simulation.cluster.cluster import WALLET_ID
+from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.faults import FaultInjector
 from tests.simulation.cluster.large_clusters import run_large_cluster
 from tests.simulation.cluster.lasting_faults import run_lasting_faults
@@ -53,7 +55,7 @@ def run_prices(random):
     return run_faults(random, cluster)
 
 
-def run_faults(random, cluster=None):
+def run_faults(random, cluster=None, start_client=start_random_client):
     """A few streams under many overlapping faults."""
     cluster = cluster or build_cluster(random)
     for _ in range(random.randint(2, 6)):
@@ -66,10 +68,32 @@ def run_faults(random, cluster=None):
     for _ in range(random.choice([random.randint(0, 2), random.randint(2, 16), random.randint(2, 16)])):
         cluster.events.schedule(random.uniform(0, LOAD_SECONDS), random.choice(faults))
     for _ in range(random.randint(4, 14)):
-        cluster.events.schedule(random.uniform(0, LOAD_SECONDS), start_random_client, cluster)
+        cluster.events.schedule(random.uniform(0, LOAD_SECONDS), start_client, cluster)
     cluster.advance_time(LOAD_SECONDS)
     cluster.run_until(lambda: not injector.active_fault_count)
     return cluster
+
+
+def run_grammars(random):
+    """`faults` with tools and schemas, and with grammar processes that exit."""
+    cluster = build_cluster(random)
+    cluster.worker_capabilities = (GRAMMAR,)
+    for _ in range(random.choice([0, 0, 3])):
+        cluster.events.schedule(random.uniform(1, LOAD_SECONDS), _crash_grammar_processes, cluster)
+    return run_faults(random, cluster, _start_constrained_client)
+
+
+def _start_constrained_client(cluster):
+    constraint = cluster.random.choice([None, "people", "people", "words", "tools"])
+    fields = {"api": "native", "is_streaming": True, "is_sdk": False} if constraint == "tools" else {}
+    start_random_client(cluster, constraint=constraint, has_messages=True, **fields)
+
+
+def _crash_grammar_processes(cluster):
+    cluster.fault_log.start_fault(ROUTERS).ended_at = cluster.events.now
+    for process in cluster.list_processes():
+        for channel in process.grammar_processes.channels:
+            process.machine.call_later(0, lambda channel=channel: channel.is_open and channel.crash())
 
 
 def run_busy(random):
@@ -153,6 +177,7 @@ def run_overload(random):
 SCENARIOS = {
     "faults": run_faults,
     "prices": run_prices,
+    "grammars": run_grammars,
     "busy": run_busy,
     "workers": run_workers,
     "clients": run_client_actions,

@@ -10,6 +10,7 @@ from nobleflow.worker.simulated import BATCH_COST_RATIO
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
 from tests.simulation.cluster.fault_log import LEDGER, ROUTERS
 from tests.simulation.cluster.responses import ChatResponse, NativeResponse, ResponsesApiResponse
+from tests.simulation.cluster.routers import GRAMMAR_PROCESS_SECONDS
 from tests.simulation.cluster.stream_checks import find_author
 from tests.simulation.cluster.workers import MAX_JITTER_SECONDS, Worker
 
@@ -47,6 +48,8 @@ def check_latency(cluster, stream, limit_seconds=inf):
     hold_seconds = min(config.max_token_hold_seconds, MAX_TOKEN_HOLD_SECONDS)
     tick_seconds = sum(max(share * flush_seconds, cluster.min_flush_seconds) for share in TICK_SHARES)
     max_added_seconds = min(hold_seconds + tick_seconds + COMMIT_SECONDS, limit_seconds)
+    if stream.request.constraint:  # Its tokens wait for their verdict, and then for the leader's next flush.
+        max_added_seconds += GRAMMAR_PROCESS_SECONDS + max(TICK_SHARES[1] * flush_seconds, cluster.min_flush_seconds)
     emissions, checked_count = list_emissions(cluster, stream), 0
     first_reserved_count = cluster.ledger.first_token_counts[stream.receipt]
     for response in stream.list_responses():

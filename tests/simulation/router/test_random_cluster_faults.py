@@ -15,6 +15,7 @@ from tests.simulation.cluster.scenario import run_scenario
 SEED_COUNTS = {
     "faults": (16, 25),
     "prices": (2, 15),
+    "grammars": (2, 12),
     "busy": (1, 1),
     "workers": (2, 12),
     "clients": (2, 20),

@@ -44,8 +44,8 @@ class RewriteHistory(Trait):
 
 
 def add_worker(cluster, behavior=(), router_index=0):
+    cluster.worker_capabilities = (GRAMMAR,)
     worker = cluster.add_worker(router=cluster.routers[router_index], slot_count=4, decode_tokens_per_second=40)
-    worker.profile = msgspec.structs.replace(worker.profile, capabilities=(GRAMMAR,))
     worker.restart(behavior)
     cluster.advance_time(1.5)
     return worker
