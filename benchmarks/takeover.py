@@ -3,7 +3,7 @@
     python -m benchmarks.takeover --routers 48 --streams 1000
 
 Only that process has streams. All others are charged the CPU time of a load, in two bursts per tick. The figures depend
-only on the seed. See journal/two-followers.md.
+only on the seed. See journal/takeover-work.md.
 """
 
 import argparse
@@ -15,14 +15,17 @@ from collections import Counter
 from benchmarks.cluster_scale import print_stalls
 from nobleflow.router.core import router_core
 from nobleflow.router.core.load import compute_batching_share
+from nobleflow.streams.leader.stream_leader import StreamLeader
 from tests.simulation.cluster import capacity
 from tests.simulation.cluster.steady_load import StallClient, SteadyLoad
 
 STREAMS_PER_WORKER = 2
 REQUESTS_PER_SECOND = 400
 ROUND_TRIPS_PER_RECONNECTION = 3
-RESUMPTION_SECONDS = 60e-6
+RESUMPTION_SECONDS = 100e-6
 """The new leader's work for each stream before its first message."""
+MESSAGE_SECONDS, FRAME_SECONDS, STREAM_CHECK_SECONDS = 70e-6, 50e-6, 25e-6
+"""With these costs the stalls equal those of real routers at the peak. See journal/takeover-work.md."""
 
 
 class DistantClient(StallClient):
@@ -47,6 +50,15 @@ def charge_background_load(process, utilization):
 
     capacity.call_before(core._ticks, "_read_input", charge_tick)
     capacity.call_before(core._table, "start_leading", charge_resumption)
+
+
+def charge_stream_checks(processes):
+    machines = {id(process.core._leader_context): process.machine for process in processes}
+    capacity.call_before(
+        StreamLeader,
+        "check_timeouts",
+        lambda leader, *_: machines[id(leader._context)].charge_cpu(STREAM_CHECK_SECONDS),
+    )
 
 
 def start_load(options):
@@ -82,7 +94,7 @@ def main():
     options = parser.parse_args()
     logging.disable()
     gc.disable()
-    capacity.STREAM_WEIGHT = 1
+    capacity.STREAM_WEIGHT, capacity.MESSAGE_SECONDS, capacity.FRAME_SECONDS = 1, MESSAGE_SECONDS, FRAME_SECONDS
     router_core.compute_batching_share = lambda _: compute_batching_share(options.streams)
     router_core.rebalance_workers = lambda *_: None
     cluster, clients = start_load(options)
@@ -90,6 +102,7 @@ def main():
     for process in survivors:
         process.machine.slowdown = 1
         charge_background_load(process, options.utilization)
+    charge_stream_checks(survivors)
     for client in clients:
         client.longest_stall_seconds = 0.0
     cluster.routers[0].kill()
