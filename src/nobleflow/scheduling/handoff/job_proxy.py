@@ -329,15 +329,18 @@ class JobProxy:
             self.send_assign(now)
 
     def synchronize_offset(self, report: JobReport, now: float, *, needs_tokens: bool) -> bool:
-        """Assign the job on a new connection, or ask for tokens that did not arrive. Return True if neither is due."""
+        """Assign the job on a new connection, or ask for tokens that did not arrive.
+
+        Return whether the job then needs no further command.
+        """
         is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._stream.next_offset
         if report.awaits_assign and report.connection_number != self._assigned_connection_number:
             self.send_assign(now)
-        elif is_behind and needs_tokens:
+            return True
+        if is_behind and needs_tokens:
             self.request_resend(now)
-        else:
-            return not report.awaits_assign
-        return False
+            return False
+        return not report.awaits_assign
 
     def send_classify(self, priority: Priority) -> None:
         self._send(ClassifyJob(self._stream.receipt, self.worker_id, self._stream.request.wallet_id, priority))

@@ -267,7 +267,8 @@ class Handoff:
             grant = None
             if report.priority != self._slot_priority:
                 primary.send_classify(self._slot_priority)
-            elif is_current and primary.condition == "healthy" and registry_id != self._context.outbox.local_id:
+            # The grant follows the commands in their frame, so it is lost if they are, and the job reports again.
+            if is_current and primary.condition == "healthy" and registry_id != self._context.outbox.local_id:
                 grant = self._context.grants.grant_renewal(registry_id, report.renewal_id, now)
             primary.renew_lease(grant)
 

@@ -65,7 +65,10 @@ class QueryTable:
     def check_deletion(
         self, receipt: str, wallet_id: str, leader_id: ProcessId | None, callback: Callable[[RequestError | None], None]
     ) -> None:
-        """Call back with None if the stream was not deleted before this call. `leader_id` is None for an ended one."""
+        """Call back with None if the stream was not deleted before this call.
+
+        Without `leader_id` the ledger is asked. If the first answer is late, the segment's members are asked too.
+        """
         message = Query(receipt, next(self.request_ids), wallet_id, cancels=False)
         query = self._add_query(
             message,
