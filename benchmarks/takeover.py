@@ -25,7 +25,7 @@ ROUND_TRIPS_PER_RECONNECTION = 3
 RESUMPTION_SECONDS = 100e-6
 """The new leader's work for each stream before its first message."""
 MESSAGE_SECONDS, FRAME_SECONDS, STREAM_CHECK_SECONDS = 70e-6, 50e-6, 25e-6
-"""With these costs the stalls equal those of real routers at the peak. See journal/takeover-work.md."""
+"""From a profile of the real code. See journal/takeover-work.md."""
 
 
 class DistantClient(StallClient):

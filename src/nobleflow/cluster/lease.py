@@ -15,9 +15,11 @@ _MAX_SKIPPED_SEARCHES = 3
 
 
 class Takeover(RelayMessage, tag="c_takeover"):
-    """The sender now leads a segment about which the receiver had asked in vain. It only hastens the next search."""
+    """The sender now leads a segment which the receiver has searched for, or soon may. It only changes timing."""
 
     segment_id: SegmentId
+    busy_seconds: float = 0.0
+    """For how long the sender expects to be saturated by the segment's streams."""
 
 
 class SourceLease:
@@ -63,10 +65,10 @@ class SourceLease:
     def is_local(self) -> bool:
         return self.source_id == self._local_id
 
-    def confirm(self, source_id: ProcessId, now: float) -> None:
+    def confirm(self, outbox: Outbox, source_id: ProcessId, now: float) -> None:
         self.source_id = source_id
         self.confirmed_at, self.search_slowdown = now, 1.0
-        self.next_send_at = min(self.next_send_at, now + RENEWAL_INTERVAL_SECONDS)
+        self.next_send_at = min(self.next_send_at, self._compute_renewal_time(outbox, now))
 
     def start_search(self, now: float) -> None:
         self.source_id, self.hinted_id, self._skips_left = None, None, 0
@@ -86,7 +88,7 @@ class SourceLease:
 
     def send_renewal(self, outbox: Outbox, message: Struct, now: float) -> None:
         if self.source_id is not None:
-            self.next_send_at = now + RENEWAL_INTERVAL_SECONDS
+            self.next_send_at = self._compute_renewal_time(outbox, now)
             outbox.send(self.source_id, message)
             return
         self.segment_id = self.segment_id or parse_receipt(self.receipt).segment_id
@@ -96,7 +98,8 @@ class SourceLease:
         leader_id = outbox.leader_hints.find_leader(self.segment_id, now)
         if leader_id is not None and leader_id != self.hinted_id:
             self.hinted_id, self._asked_ids, self._skips_left = leader_id, (leader_id,), 0
-            self.next_send_at = now + self.search_slowdown * HINTED_ANSWER_SECONDS * outbox.timeout_factor
+            wait_seconds = HINTED_ANSWER_SECONDS + outbox.leader_hints.get_extra_wait_seconds(leader_id, now)
+            self.next_send_at = now + self.search_slowdown * wait_seconds * outbox.timeout_factor
         else:
             self._asked_ids, self._skips_left = outbox.find_segment_members(self.segment_id), _MAX_SKIPPED_SEARCHES
             self._schedule_search(outbox, now)
@@ -115,6 +118,9 @@ class SourceLease:
         self._skips_left -= 1
         self._schedule_search(outbox, now)
         return True
+
+    def _compute_renewal_time(self, outbox: Outbox, now: float) -> float:
+        return now + RENEWAL_INTERVAL_SECONDS + outbox.leader_hints.get_extra_wait_seconds(self.source_id, now)
 
     def _schedule_search(self, outbox: Outbox, now: float) -> None:
         backoff_seconds = SEARCH_INTERVAL_SECONDS * outbox.timeout_factor + self.get_search_seconds(now) / 8

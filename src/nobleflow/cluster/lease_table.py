@@ -74,7 +74,7 @@ class LeaseTable(Generic[Holder]):
         """Apply an answer from the lease's source, or from any member if it has none. `granted_id` may be 0."""
         if is_leader and lease.source_id is None and lease.segment_id:
             self._outbox.leader_hints.record_leader(lease.segment_id, source_id, now)
-        lease.confirm(source_id, now)
+        lease.confirm(self._outbox, source_id, now)
         if lease.is_local:
             self.ungrouped.pop(lease, None)
         elif granted_id and granted_id == lease.renewal_id and lease in self.ungrouped:

@@ -7,6 +7,7 @@ sends nothing as soon as the excess is gone. Open streams never move. See journa
 import logging
 from collections import defaultdict
 from collections.abc import Container, Mapping, Sequence
+from math import ceil
 from random import Random
 from statistics import fmean
 from typing import Generic, TypeVar
@@ -31,6 +32,7 @@ _MIN_BUSY_RATIO = 0.001
 _BUSY_SMOOTHING = 1 / 8
 _SLOW_SMOOTHING = 1 / 40
 """For what workers follow. A stream lasts about as long, and a worker's move costs more than a client's."""
+_SAMPLES_PER_SECOND = 4
 _SAMPLES_PER_CLUSTER_REVIEW = 8
 _SAMPLES_PER_LOG_RECORD = 20
 
@@ -84,7 +86,12 @@ class LoadBalancer:
         self._siblings: list[Peer] = []
         self._router_threshold = 1.0
         self._router_weights: dict[str, float] = {}
-        self._samples_until_review = self._samples_until_log_record = 0
+        self._samples_until_review = self._samples_until_log_record = self._diverted_sample_count = 0
+
+    def divert_clients(self, seconds: float) -> None:
+        """Pass every new client to a sibling for about `seconds`, to free the CPU for a takeover."""
+        self._diverted_sample_count = max(self._diverted_sample_count, ceil(seconds * _SAMPLES_PER_SECOND))
+        self.client_connections.set_targets(1.0, dict.fromkeys(self._read_sibling_ratios(), 1.0))
 
     def record_busy_ratio(self, ratio: float, reader_count: int, queued_count: int = 0) -> None:
         """Called four times a second, with the share of the time in which the event loop ran or waited for a CPU.
@@ -123,6 +130,9 @@ class LoadBalancer:
                 "reader_count": reader_count,
             }
             logger.info("new clients are sent elsewhere", extra=fields)
+        if self._diverted_sample_count:  # It is brief, so workers do not follow it.
+            self._diverted_sample_count -= 1
+            self.divert_clients(0.0)
 
     def complete_load(self, load: ProcessLoad) -> ProcessLoad:
         """Return `load` with the measurements of this process."""

@@ -45,6 +45,10 @@ UNDELAYED_SEARCH_SECONDS = 3.0
 # Leases of readers and registries at a stream's leader.
 
 RENEWAL_INTERVAL_SECONDS = 0.2
+BUSY_SOURCE_DELAY_SECONDS = 0.2
+"""How much later a request is repeated to a leader that is busy with a takeover."""
+MAX_UNCHECKED_TAKEOVER_SECONDS = 0.6
+"""How long a new leader may leave out the periodic checks of the streams that it took over."""
 LEASE_TIMEOUT_SECONDS = 0.7
 """After it, the holder searches for a new leader."""
 READER_LEASE_SECONDS = 1.5
@@ -71,9 +75,11 @@ assert MAX_TICK_SECONDS / 2 < MAX_BILLED_PAUSE_SECONDS, "the time between a tick
 assert MAX_TICK_SECONDS <= MAX_CLOCK_STEP_SECONDS, "the journal's clock would run slowly between two ticks"
 assert NORMAL_STALL_SECONDS <= STALL_SECONDS, "a stall that excuses workers would not excuse peers"
 assert MAX_BILLED_PAUSE_SECONDS < LONG_PAUSE_SECONDS, "every pause would verify all readers"
-assert RENEWAL_INTERVAL_SECONDS + MAX_TICK_SECONDS + MAX_FRAME_WAIT_SECONDS < LEASE_TIMEOUT_SECONDS, (
-    "a lease would expire while its renewal waits to be sent"
-)
+assert (
+    RENEWAL_INTERVAL_SECONDS + BUSY_SOURCE_DELAY_SECONDS + MAX_TICK_SECONDS + MAX_FRAME_WAIT_SECONDS
+    < LEASE_TIMEOUT_SECONDS
+), "a lease would expire while its renewal waits to be sent"
+assert MAX_UNCHECKED_TAKEOVER_SECONDS < LEASE_TIMEOUT_SECONDS, "a lease could expire before a new leader checks it"
 assert LEASE_TIMEOUT_SECONDS < READER_LEASE_SECONDS, "a leader would remove a reader before that repeats its request"
 assert LEASE_TIMEOUT_SECONDS + SEARCH_TIMEOUT_SECONDS < REATTACHMENT_SECONDS, (
     "a new leader would cancel the stream of a caller that is still searching for it"

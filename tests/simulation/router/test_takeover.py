@@ -5,13 +5,15 @@ from collections import Counter
 import pytest
 
 from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
+from nobleflow.cluster.lease import Takeover
 from nobleflow.cluster.reachability import Probe
 from nobleflow.dataplane.batches import RUN_BYTES
 from nobleflow.journal.messages import VoteRequest
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import router_core
-from nobleflow.scheduling.messages import RelayRuns
+from nobleflow.scheduling.messages import JobReport, RelayRuns
 from nobleflow.streams.messages import Query, Subscribe
+from nobleflow.streams.segments import table
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.responses import Response
 from tests.simulation.cluster.routers import RouterProcess
@@ -55,6 +57,10 @@ class Scenario:
         client.disconnect()
         client.connect(self.outsider.router)
 
+    def connect_clients(self):
+        for client in self.clients:
+            client.connect(self.outsider.router)
+
     def count_receivers(self, message_type):
         return Counter(
             receiver for _, receiver, messages in self.frames for item in messages if type(item) is message_type
@@ -64,6 +70,17 @@ class Scenario:
 @pytest.fixture
 def scenario(monkeypatch):
     return Scenario(monkeypatch)
+
+
+@pytest.fixture
+def large_scenario(scenario, monkeypatch):
+    """Its streams count as a takeover that takes 1 s. The clients have left, and the successor leads."""
+    monkeypatch.setattr(table, "_TAKEOVER_SECONDS_PER_STREAM", 1 / STREAM_COUNT)
+    for client in scenario.clients:
+        client.disconnect()
+    scenario.leader.router.kill()
+    scenario.cluster.advance_time(0.15)
+    return scenario
 
 
 def test_link_reset_starts_the_election_without_waiting_for_a_frame_or_a_tick(scenario):
@@ -150,3 +167,58 @@ def test_frames_that_arrive_together_get_one_reply(scenario):
 
     reply_counts = [messages.count(Probe(is_reply=True)) for _, _, messages in scenario.frames]
     assert list(filter(None, reply_counts)) == [3]
+
+
+def test_large_takeover_is_announced_to_every_process(large_scenario):
+    survivors = set(large_scenario.cluster.list_processes()) - {large_scenario.leader, large_scenario.successor}
+
+    assert large_scenario.count_receivers(Takeover) == dict.fromkeys(survivors, 1)
+
+
+def test_readers_of_a_large_takeover_ask_the_ledger_for_deletions(large_scenario):
+    token_counts = {client: len(client.token_ids) for client in large_scenario.clients}
+    large_scenario.connect_clients()
+    large_scenario.cluster.advance_time(0.25)
+
+    assert all(len(client.token_ids) > count for client, count in token_counts.items())
+    assert not large_scenario.count_receivers(Query)
+
+
+def test_readers_of_a_large_takeover_resume_without_the_ledger(large_scenario):
+    large_scenario.cluster.ledger.outage_started_at = large_scenario.cluster.events.now
+    large_scenario.connect_clients()
+    large_scenario.cluster.advance_time(HINTED_ANSWER_SECONDS + 0.2)
+
+    assert {client.response.status for client in large_scenario.clients} == {200}
+
+
+def test_busy_leader_does_not_serve_a_deleted_stream(scenario):
+    cluster, deleted = scenario.cluster, scenario.open_stream(5, api="responses")
+    cluster.run_until(lambda: deleted.is_finished)
+    assert query_stream(cluster, scenario.leader.router, deleted, deletes=True) == "not_found"
+    takeover = Takeover(parse_receipt(deleted.receipt).segment_id, busy_seconds=1.0)
+    scenario.outsider.core.receive_messages(scenario.leader.info.process_id, [takeover])
+    scenario.frames.clear()
+
+    request = deleted.request.encode_read(deleted.receipt, -1)
+    response = Response(scenario.outsider, request, handle_update=lambda _: None)
+    cluster.run_until(lambda: response.status)
+
+    assert response.status == 404
+    assert not scenario.count_receivers(Query)
+
+
+def test_search_is_not_repeated_while_it_waits_in_a_busy_leaders_queue(large_scenario):
+    large_scenario.successor.router.pause()
+    large_scenario.connect_clients()
+    large_scenario.cluster.advance_time(HINTED_ANSWER_SECONDS + 0.15)
+
+    assert large_scenario.count_receivers(Subscribe) == {large_scenario.successor: STREAM_COUNT}
+
+
+def test_job_on_a_new_connection_is_granted_its_lease_with_its_first_commands(scenario):
+    scenario.outsider.router.kill()
+    scenario.cluster.advance_time(1.5)
+
+    reports = [item for _, receiver, items in scenario.frames if receiver is scenario.leader for item in items]
+    assert sum(type(item) is JobReport for item in reports) == STREAM_COUNT

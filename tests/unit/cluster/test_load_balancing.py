@@ -141,3 +141,17 @@ def test_workers_follow_only_the_clients_that_were_shifted():
     assert compute_worker_weights([replace(slow_load, mean_shed_share=0), load, load]) == [1, 1, 1]
     assert compute_worker_weights([replace(slow_load, mean_reader_count=2100), load, load]) == [1, 1, 1]
     assert compute_worker_weights([slow_load, load, ProcessLoad()]) == [1, 1, 1], "a peer has an earlier release"
+
+
+def test_process_passes_every_client_to_a_sibling_during_a_takeover_and_keeps_its_workers():
+    cluster = LoadedCluster(3, 4, 0.6)
+    cluster.run_load(10)
+    balancer = cluster.processes["r0:0"].membership.balancer
+
+    balancer.divert_clients(1.0)
+    for _ in range(5):
+        assert {balancer.client_connections.select_target() for _ in range(100)} == {1, 2, 3}
+        cluster.run_load(SAMPLE_SECONDS)
+
+    assert balancer.client_connections.share == 0
+    assert balancer.mean_shed_share == 0

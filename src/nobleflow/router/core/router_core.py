@@ -483,6 +483,14 @@ class RouterCore:
     def handle_committed_intent(self, segment: Segment, intent: Intent) -> None:
         self._admission.handle_committed_intent(segment, intent)
 
+    def handle_takeover(self, segment: Segment, busy_seconds: float) -> None:
+        receiver_ids = set(segment.searcher_ids)
+        if busy_seconds:  # Its clients and workers will reach nearly every process.
+            receiver_ids.update(peer.info.process_id for peer in self._membership.list_peers() if peer.is_alive)
+            self._membership.balancer.divert_clients(busy_seconds)
+        for process_id in sorted(receiver_ids):
+            self._outbox.send(process_id, Takeover(segment.segment_id, busy_seconds))
+
     def handle_lost_segment(self, segment: Segment) -> None:
         self._admission.handle_lost_segment(segment)
 
@@ -571,7 +579,8 @@ class RouterCore:
             timed_streams = [stream for stream in self._writers.list_timed_owners() if stream.has_timeouts(now)]
             streams = list(dict.fromkeys(streams + timed_streams))
         for stream in streams:
-            stream.check_timeouts(read_at, now)
+            if now >= stream.first_check_at:
+                stream.check_timeouts(read_at, now)
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
         self._adapt_batching()
@@ -663,7 +672,7 @@ class RouterCore:
             elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:
-                self._outbox.leader_hints.record_leader(message.segment_id, sender_id, now)
+                self._outbox.leader_hints.record_takeover(message.segment_id, sender_id, message.busy_seconds, now)
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
             elif message_type not in (NoRuns, TickTime):

@@ -74,6 +74,7 @@ class StreamLeader:
         "_subscriptions",
         "_waiting_queries",
         "_writer",
+        "first_check_at",
         "receipt",
         "request",
         "standby",
@@ -119,6 +120,8 @@ class StreamLeader:
         self._reported_secrets: tuple[tuple[str, int, str], ...] = ()
         """The worker id, the job's epoch (for a standby, the next one) and the secret id of each restored job."""
         self._is_settlement_refused = False
+        self.first_check_at = -inf
+        """Until then periodic checks are left out."""
         context.streams[self.receipt] = self
         if state.end is None:
             context.unpaid_work.count_open_stream(self.request, 1)

@@ -67,7 +67,8 @@ class QueryTable:
     ) -> None:
         """Call back with None if the stream was not deleted before this call.
 
-        Without `leader_id` the ledger is asked. If the first answer is late, the segment's members are asked too.
+        The ledger is asked if `leader_id` is None, as for an ended stream, or is busy with a takeover. If the first
+        answer is late, the segment's members are asked too.
         """
         message = Query(receipt, next(self.request_ids), wallet_id, cancels=False)
         query = self._add_query(
@@ -77,8 +78,11 @@ class QueryTable:
         )
         if leader_id is None:
             self._start_lookup(query)
+            return
+        query.retry_at = query.started_at + HINTED_ANSWER_SECONDS
+        if self._outbox.leader_hints.is_busy(leader_id, query.started_at):
+            self._start_lookup(query)
         else:
-            query.retry_at = query.started_at + HINTED_ANSWER_SECONDS
             self._outbox.send(leader_id, message)
             self._outbox.request_proposal()  # The stream may be stalled, so this does not wait for the tick.
 

@@ -10,7 +10,6 @@ from typing import Protocol
 
 import numpy as np
 
-from nobleflow.cluster.lease import Takeover
 from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.token_store import StallCause
@@ -27,6 +26,7 @@ from nobleflow.protocol.ledger import (
     ReserveResult,
     WithdrawReservation,
 )
+from nobleflow.protocol.timeouts import MAX_TICK_SECONDS, MAX_UNCHECKED_TAKEOVER_SECONDS
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
@@ -37,8 +37,17 @@ from nobleflow.streams.state import StreamState, apply_records, decode_archived_
 logger = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 256 << 10
+_TAKEOVER_SECONDS_PER_STREAM = 0.001
+"""See journal/takeover-work.md."""
+_MAX_BUSY_SECONDS = 1.5
 _COMMIT_TIMEOUT_SECONDS = 0.15
 """After this long without a commit, records wait unproposed, so they are dropped and not billed if the leader fails."""
+
+
+def _predict_busy_seconds(stream_count: int) -> float:
+    """Return for how long a takeover saturates a loaded process, or 0 if it fits between two ticks."""
+    seconds = stream_count * _TAKEOVER_SECONDS_PER_STREAM
+    return 0.0 if seconds < MAX_TICK_SECONDS else min(seconds, _MAX_BUSY_SECONDS)
 
 
 class SegmentEvents(Protocol):
@@ -47,6 +56,8 @@ class SegmentEvents(Protocol):
     def request_local_delivery(self) -> None: ...
 
     def handle_committed_intent(self, segment: "Segment", intent: Intent) -> None: ...
+
+    def handle_takeover(self, segment: "Segment", busy_seconds: float) -> None: ...
 
     def handle_lost_segment(self, segment: "Segment") -> None: ...
 
@@ -214,16 +225,18 @@ class Segment:
         self._table.journal.mark_log_verified(self.segment_id)
         self.is_leading, context = True, self._table.context
         self._delay_cause = StallCause.LEADER_CHANGE
+        busy_seconds = _predict_busy_seconds(len(self.streams))
+        first_check_at = context.clock.monotonic() + min(busy_seconds, MAX_UNCHECKED_TAKEOVER_SECONDS)
         for index, stream in self.streams.items():
             if stream.info is None:
                 self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
             else:
                 leader = StreamLeader(context, self, stream, stream.info.max_tokens, stream.reserved_token_count)
+                leader.first_check_at = first_check_at
                 leader.resume_stream(context.clock.monotonic())
         for intent in self.intents.values():
             self.withdraw_intent(intent)
-        for process_id in sorted(self.searcher_ids):
-            self._table.context.outbox.send(process_id, Takeover(self.segment_id))
+        self._table.events.handle_takeover(self, busy_seconds)
         self.searcher_ids.clear()
 
     def stop_leading(self) -> None:
