@@ -35,7 +35,7 @@ After the election, the leader answered every frame with one of its own, and sen
 | - without the immediate pre-vote | 0.82, 0.86, 0.96 | 1.06, 1.06, 1.05 | 2,400 to 2,500 | 4,600 to 6,100 |
 | - without merged runs | 0.84, 0.89, 0.77 | 1.01, 1.04, 0.97 | 2,400 to 2,500 | 4,500 to 4,800 |
 
-**More successors no longer help.** With all changes and processes that were 70% busy, two seeds had a median stall of 0.89 and 0.92 s with one segment, 0.98 and 1.04 s with two,
+**More successors no longer helped,** in a model that [charged messages too little](takeover-work.md). With all changes and processes that were 70% busy, two seeds had a median stall of 0.89 and 0.92 s with one segment, 0.98 and 1.04 s with two,
 and 0.92 and 0.95 s with four (commit e4b56a5d, whose benchmark has `--open-segments`). Each successor talks to every process whatever its share of the streams, and
 two successors are each other's only follower. So the code for several open segments is deleted.
 

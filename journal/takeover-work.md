@@ -1,0 +1,45 @@
+# The work of a large takeover
+
+## Problem
+At the peak, a killed router's streams [stalled for 1.28 s at the median and 1.9 s at p99](time-budget.md), against a limit of 0.15 s. For 0.9 s of that, the client and the worker were already back.
+The successors' logs showed passes of their event loops of about 0.2 s each, for over a second, nearly all of it CPU time.
+
+[Our model of a takeover](two-followers.md) had predicted 0.8 s. It charged 25 µs for a message and 100 µs for a frame. A profile of the real code in the simulator gave about 0.5 s for a successor's 5,500 messages
+and 940 resumptions, in a flat profile. So the model now charges 70 µs for a message, 100 µs for a resumption and 25 µs for a periodic check. The 50 µs for a frame are an estimate.
+
+**With those costs the model showed a feedback loop that it had hidden.** Once a pass takes as long as a holder's retry interval, requests are repeated while they wait in the leader's socket. Each repetition
+makes the next pass longer. Among 16 routers, a stream cost the successor 2.5 deletion checks, 3.6 job reports and 2.3 subscriptions, where 0, 2 and 2 are needed.
+
+## Changes
+| Change | Why |
+|---|---|
+| A job's lease is granted in the frame of the commands that its report caused. | The second report only confirmed that those commands had arrived. A frame is lost as a whole, and then the job reports again. |
+| A leader of 100 or more inherited streams announces itself to every process, with the time for which it will be busy. | Few searches then go to all members, and they need no probes. |
+| Readers of a busy leader [check for a deletion](deletion-lookups.md) at the ledger, in batches. After 0.3 s they ask the members too. | It removes a message for each stream and a round trip to the follower. A resume still needs no ledger. |
+| Requests to a busy leader are repeated 0.2 s later. | A repetition over TCP only helps if the first request was ignored. |
+| Inherited streams get no periodic check for up to 0.6 s. | None of their leases can have expired by then. |
+| The successor passes all new clients to its siblings meanwhile. | New requests are about a third of its own load. |
+
+`python -m benchmarks.takeover --routers 32 --streams 940`, seeds 21 to 23:
+
+| Simulated | Stall p50, s | p99 |
+|---|---|---|
+| Before | 1.54, 1.97, 2.57 | 1.72, 2.14, 2.76 |
+| Only the early grant | 1.30, 1.24, 1.86 | 1.36, 1.34, 2.00 |
+| Only the ledger's check, for every reader that knows the leader | 1.07, 1.29, 1.49 | 1.26, 1.45, 1.75 |
+| Both | 0.89, 1.04, 1.24 | 1.07, 1.22, 1.28 |
+| **All but the siblings** | **0.74, 0.81, 0.84** | **1.01, 1.01, 1.01** |
+| - with the usual repetitions | 0.79, 0.84, 0.84 | 1.04, 1.03, 1.02 |
+| - with the usual checks | 0.81, 0.84, 0.86 | 0.99, 1.09, 1.06 |
+| All, with every process 38% busy instead of 60% | 0.68, 0.72, 0.72 | 0.94, 0.93, 0.93 |
+
+The model has no siblings, so the last row only bounds their gain: it relieves all processes. Its "before" is worse than the real run, and very sensitive to the seed, as a feedback loop is.
+
+A takeover of fewer than 100 streams behaves as before. It fits between two ticks, and there the leader's own check is as fast as the ledger's.
+
+## Not built
+| Option | Why not |
+|---|---|
+| Two open segments with the same followers, one for each of them to take over | It halves each successor's messages, and the earlier finding that this does not help came from the wrong costs. But each is then the other's only follower, and a second entry in every tick costs about 1.5% of all CPU time, by calculation. It is the next thing to try. |
+| One subscription instead of two | The second proves that the client is still there, and billing depends on it. |
+| Finishing the first streams before starting the next | It would halve the median, and leave the p99. |
