@@ -102,10 +102,10 @@ class HostMemory:
         return False
 
     async def restore_slot(self, slot_index: int, entry: CacheEntry) -> bool:
+        """`clear_slot` must precede it."""
         if (file := self._files.get(entry)) is None:
             return False
         try:
-            await self.clear_slot(slot_index)
             await self._client.restore_slot(slot_index, file.name)
         except LlamaRequestError:
             return False

@@ -193,8 +193,9 @@ class SlotTable:
 
     async def _restore_entry(self, slot: Slot, hit: CacheHit) -> None:
         """After a failure, the job prefills its whole context."""
-        entry, start_time = hit.entry, time.perf_counter()
         slot.scope, slot.token_ids, slot.is_erased = None, [], False
+        await self._host_memory.clear_slot(slot.index)
+        entry, start_time = hit.entry, time.perf_counter()
         if await self._host_memory.restore_slot(slot.index, entry):
             slot.scope, slot.token_ids = entry.scope, list(entry.token_ids)
             self.cache.restores.record_copy(len(entry.token_ids), time.perf_counter() - start_time)

@@ -57,10 +57,12 @@ def write_gguf_file(path, metadata, tensors):
     return path
 
 
-def write_model(path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnopqrstuvwxyz", control_tokens=()):
+def write_model(
+    path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnopqrstuvwxyz", control_tokens=(), sliding_window=0
+):
     """The tokens are three control tokens, the 256 bytes, `ab` and `control_tokens`.
 
-    It writes `written_bytes` and END_OF_TEXT.
+    It writes `written_bytes` and END_OF_TEXT. With `sliding_window`, it is a Gemma 3, whose sixth layer is global.
     """
     printable_bytes = [*range(33, 127), *range(161, 173), *range(174, 256)]
     other_bytes = [byte for byte in range(256) if byte not in printable_bytes]
@@ -92,7 +94,13 @@ def write_model(path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnop
     # The first component is large in every token, and so adds a constant to the logits of the written ids.
     embeddings[:, 0], output_weights[written_ids, 0] = 12, 8
     tensors = {"token_embd": embeddings, "output_norm": np.ones(WIDTH), "output": output_weights}
-    for index in range(LAYER_COUNT):
+    if sliding_window:
+        metadata = {key.replace("llama.", "gemma3."): value for key, value in metadata.items()}
+        metadata |= {"general.architecture": "gemma3", "gemma3.block_count": 6}
+        metadata["gemma3.attention.sliding_window"] = sliding_window
+        sizes = {"post_attention_norm": WIDTH, "post_ffw_norm": WIDTH, "attn_q_norm": 32, "attn_k_norm": 32}
+        tensors |= {f"blk.{index}.{name}": np.ones(size) for index in range(6) for name, size in sizes.items()}
+    for index in range(6 if sliding_window else LAYER_COUNT):
         tensors |= {f"blk.{index}.{name}": np.ones(WIDTH) for name in ("attn_norm", "ffn_norm")}
         for name in ("attn_q", "attn_k", "attn_v", "attn_output", "ffn_gate", "ffn_up", "ffn_down"):
             tensors[f"blk.{index}.{name}"] = generator.normal(0, 0.1, (WIDTH, WIDTH))

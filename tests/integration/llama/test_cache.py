@@ -8,7 +8,7 @@ import pytest
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import Accepted, Forget, Refused, Stop
 from nobleflow.worker.context_cache import CopyMeter
-from tests.integration.llama.gguf_files import get_token_id
+from tests.integration.llama.gguf_files import get_token_id, write_model
 from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import wait_for_answer
 
@@ -65,6 +65,23 @@ async def test_restored_conversations_continue_as_cold_ones(
     assert list(save_directory.iterdir())
     router.deliver(Forget([f"{letter}2" for letter in prompts]))
     assert not list(save_directory.iterdir())
+
+
+async def test_restored_conversation_does_not_resume_from_another_wallets_checkpoint(
+    start_server, start_worker, save_directory, monkeypatch, tmp_path
+):
+    """To step back beyond a sliding window, the server loads a checkpoint, which it keeps with the slot."""
+    model_file = write_model(tmp_path / "gemma.gguf", sliding_window=64)
+    options = ("--parallel", 1, "--ubatch-size", 64, "--slot-save-path", save_directory)
+    server = await start_server(*options, model=model_file)
+    router, evaluated_counts = await start_worker(server), record_evaluated_counts(server, monkeypatch)
+    for receipt, text in (("first", "a" * 900), ("other", "b" * 300), ("edited", "a" * 500 + "c")):
+        evaluated_counts.clear()
+        start_turn(router, receipt, list(map(get_token_id, text)), text[0].encode(), 1)
+        await wait_for_answer(router, receipt)
+
+    assert router.list_frames(Accepted)[-1].cached_token_count == 500
+    assert evaluated_counts[-1] == 501
 
 
 async def test_extra_sequences_fill_a_shared_context_without_losing_their_caches(
