@@ -39,6 +39,7 @@ from nobleflow.worker.interface import GeneratorProfile, WorkerError
 from nobleflow.worker.pause import PauseRequests
 from nobleflow.worker.runner import WorkerRunner, find_first_error
 from nobleflow.worker.simulated import SimulatedBackEnd, SimulatedGenerator
+from nobleflow.worker.simulated_cache import create_typical_cache
 from nobleflow.worker.status import Event
 from nobleflow.worker.threads import DaemonExecutor
 
@@ -109,7 +110,11 @@ def run_worker(
     ] = "llama-server",
     context_cache_mib: Annotated[
         int | None,
-        declare_option("context-cache-mib", "Memory for saved contexts. Default: half of the free, up to 8192.", min=0),
+        declare_option(
+            "context-cache-mib",
+            "Memory for saved contexts. Default: half of the free, up to 8192; with --simulate, none.",
+            min=0,
+        ),
     ] = None,
     pause_dir: PauseDirOption = DEFAULT_PAUSE_DIR,
     allow_plaintext: AllowPlaintextOption = False,
@@ -142,7 +147,10 @@ def run_worker(
         speeds = prefill_tokens_per_second, decode_tokens_per_second, prefill_chunk_tokens
         slot_count = slots or SIMULATED_SLOT_COUNT
         profile = GeneratorProfile(SIMULATED_MODEL.name, SIMULATED_MODEL.fingerprint, slot_count, *speeds)
-        generator = SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random())
+        cache = None if cache_byte_count is None else create_typical_cache(cache_byte_count, time)
+        generator = SimulatedGenerator(
+            profile, clock=time, timers=asyncio.get_running_loop(), random=Random(), cache=cache
+        )
         await create_runner(SimulatedBackEnd(generator)).run()
 
     async def serve_llama_model(url: str, model: str) -> None:

@@ -213,7 +213,12 @@ class StreamState:
                     revoked = msgspec.structs.replace(self.assignments[epoch - 1], credential_id=_REVOKED_CREDENTIAL_ID)
                     self.assignments[epoch - 1] = revoked
             self.end = StreamEnd(
-                record.reason, log.token_count, self.prompt_token_count, record.is_withdrawn, record.is_requested
+                record.reason,
+                log.token_count,
+                self.prompt_token_count,
+                record.is_withdrawn,
+                record.is_requested,
+                min(self.cached_token_count, self.prompt_token_count),
             )
         else:
             self._apply_reader_record(record)

@@ -74,3 +74,13 @@ class SimulatedCache:
         token_ids = array("I", tokenize_prompt(job.request))
         token_ids.extend(self._retokenize_answer(job.prefix_token_ids))
         return token_ids
+
+
+def create_typical_cache(byte_count: int, clock: Clock) -> SimulatedCache:
+    """Return one with the size of a token and the speeds that the workloads assume."""
+    return SimulatedCache(
+        host_token_count=byte_count // (128 << 10),
+        save_tokens_per_second=20_000,
+        restore_tokens_per_second=40_000,
+        clock=clock,
+    )

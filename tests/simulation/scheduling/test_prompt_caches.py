@@ -168,6 +168,19 @@ def test_replacement_prefers_a_worker_with_an_earlier_turn(service_tier):
     cluster.advance_time(0.6)
     assert cluster.get_assigned_worker(second) is holder
     assert count_cached_tokens(cluster, second) > PROMPT_LENGTH
+    assert cluster.query_stream(second.receipt).end.cached_token_count == 0
+
+
+def test_cached_count_of_the_first_worker_outlasts_it_and_the_leader():
+    cluster = start_cluster([2, 2, 2])
+    second = open_turn(cluster, run_turn(cluster), answer_length=150)
+    cluster.run_until(lambda: len(second.token_ids) > 20)
+    cluster.get_assigned_worker(second).drop()
+    cluster.run_until(lambda: len(second.token_ids) > 60)
+    cluster.routers[0].kill()
+    cluster.run_until(lambda: second.is_finished)
+    summary = cluster.query_stream(second.receipt)
+    assert (len(summary.assignments), summary.end.cached_token_count) == (2, PROMPT_LENGTH + 4)
 
 
 @pytest.mark.parametrize("event", [None, "move", "outage"])

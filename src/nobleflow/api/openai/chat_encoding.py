@@ -149,6 +149,7 @@ def _build_envelope(info: StreamInfo, object_type: str) -> dict[str, object]:
 def _build_usage(info: StreamInfo, answer: Answer, end: StreamEnd) -> dict[str, object]:
     usage: dict[str, object] = {
         "prompt_tokens": end.prompt_token_count,
+        "prompt_tokens_details": {"cached_tokens": end.cached_token_count},
         "completion_tokens": end.token_count,
         "total_tokens": end.prompt_token_count + end.token_count,
         "charged_credits": (info.price or DEFAULT_PRICE).compute_charge(end.token_count),

@@ -206,7 +206,7 @@ def build_ended_response(info: StreamInfo, answer: Answer, end: StreamEnd) -> di
     response["output"] = _list_ended_items(info.receipt, answer, end)
     response["usage"] = {
         "input_tokens": end.prompt_token_count,
-        "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
+        "input_tokens_details": {"cached_tokens": end.cached_token_count, "cache_write_tokens": 0},
         "output_tokens": end.token_count,
         "output_tokens_details": {"reasoning_tokens": answer.reasoning_token_count},
         "total_tokens": end.prompt_token_count + end.token_count,
