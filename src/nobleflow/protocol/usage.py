@@ -7,7 +7,7 @@ from msgspec import Struct
 
 MAX_USER_CHARACTERS = 128
 MAX_USAGE_ROWS = 20_000
-"""The ledger sorts and encodes them between two batches."""
+"""The ledger encodes them between two batches."""
 
 UsageDimension = Literal["hour", "wallet", "key", "user", "model"]
 USAGE_DIMENSIONS: tuple[UsageDimension, ...] = get_args(UsageDimension)

@@ -1,12 +1,14 @@
 """The usage report. It adds up the receipts, so a settlement does nothing for it. See journal/prices-and-limits.md."""
 
-from collections.abc import AsyncIterator, Callable, Sequence
+import struct
+from bisect import insort
+from collections.abc import AsyncIterator, Callable, Iterable
 from operator import itemgetter
 from typing import Any
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.reports import get_list_time, scan_candidate_pages, scan_table_records
-from nobleflow.ledger.log.storage import LogStorage
+from nobleflow.ledger.log.storage import SCAN_ROW_COUNT, LogStorage
 from nobleflow.ledger.state import PARTITION_SECONDS, ReceiptRecord
 from nobleflow.ledger.storage.interface import (
     MAX_LIST_DELAY_SECONDS,
@@ -21,44 +23,41 @@ from nobleflow.protocol.usage import USAGE_DIMENSIONS, UsageGroup, UsageRow
 
 _SELECT_BOUNDS = "SELECT max(expired_before), (SELECT coalesce(max(sequence), 0) FROM transfers) FROM totals"
 _ABSENT_VALUES = 0, "", "", "", ""
-_SUM_COUNT = len(UsageRow.__struct_fields__) - len(USAGE_DIMENSIONS)
+_SUMS = struct.Struct(">6Q")
+"""The sums of a `UsageRow`."""
 
 
 class _UsageSums:
-    """Keeps only the first groups after the cursor, so its memory is bounded by `operation.limit`."""
+    """Keeps only the first `operation.limit` groups after the cursor. No step is long enough to delay the writer."""
 
     def __init__(self, operation: GetUsage, since: int) -> None:
         self._operation, self._since = operation, since
-        self._groups: dict[UsageGroup, list[int]] = {}
-        self._last_group: UsageGroup | None = None
-        """Set once later groups have been dropped."""
-        self._other_sums = [0] * _SUM_COUNT
+        self._groups: list[UsageGroup] = []
+        """In order."""
+        self._sums: dict[UsageGroup, int] = {}
+        """Packed into integers, which the garbage collector does not visit."""
+        self._total = 0
+        self._has_later_groups = False
         count = len(USAGE_DIMENSIONS)
         indexes = (index + count * (name not in operation.group_by) for index, name in enumerate(USAGE_DIMENSIONS))
         self._select_group: Callable[[tuple[Any, ...]], UsageGroup] = itemgetter(*indexes)
 
-    def add_receipts(self, records: Sequence[ReceiptRecord]) -> None:
-        for record in records:
-            if sums := self._find_sums(record):
-                sums[0] += 1
-                sums[1] += record.prompt_token_count
-                sums[2] += record.get_token_count()
-                sums[3] += record.charged
-                sums[5] += record.paid
-        if len(self._groups) > 2 * self._operation.limit:
-            self._drop_later_groups()
+    def add_receipts(self, records: Iterable[ReceiptRecord]) -> None:
+        for row in records:
+            self._add_sums(row, _SUMS.pack(1, row.prompt_token_count, row.get_token_count(), row.charged, 0, row.paid))
 
     def add_refund(self, record: ReceiptRecord, amount: int) -> None:
-        if sums := self._find_sums(record):
-            sums[4] += amount
+        self._add_sums(record, _SUMS.pack(0, 0, 0, 0, amount, 0))
 
-    def build_report(self) -> UsageReport:
-        self._drop_later_groups()
-        totals = map(sum, zip(self._other_sums, *self._groups.values(), strict=True))
-        rows = [_build_row(group, sums) for group, sums in sorted(self._groups.items())]
-        return UsageReport(self._since, rows, _build_row(_ABSENT_VALUES, list(totals)), self._last_group)
+    async def build_report(self, log: LogStorage) -> UsageReport:
+        rows: list[UsageRow] = []
+        for index in range(0, len(self._groups), SCAN_ROW_COUNT):
+            rows += (_build_row(group, self._sums[group]) for group in self._groups[index : index + SCAN_ROW_COUNT])
+            await log.yield_to_writer()
+        next_group = self._groups[-1] if self._has_later_groups else None
+        return UsageReport(self._since, rows, _build_row(_ABSENT_VALUES, self._total), next_group)
 
-    def _find_sums(self, record: ReceiptRecord) -> list[int] | None:
+    def _add_sums(self, record: ReceiptRecord, packed_sums: bytes) -> None:
         operation, time = self._operation, get_list_time(record)
         if not (
             record.state == "settled"
@@ -68,22 +67,24 @@ class _UsageSums:
             and operation.user in (None, record.user)
             and operation.model in (None, record.model)
         ):
-            return None
+            return
+        self._total += (sums := int.from_bytes(packed_sums))
         hour = time - time % PARTITION_SECONDS
         values = hour, record.wallet_id, record.key_id or "", record.user or "", record.model or ""
-        group = self._select_group(values + _ABSENT_VALUES)
-        if sums := self._groups.get(group):
-            return sums
-        if (operation.after and group <= operation.after) or (self._last_group and group > self._last_group):
-            return self._other_sums
-        return self._groups.setdefault(group, [0] * _SUM_COUNT)
+        if (group := self._select_group(values + _ABSENT_VALUES)) in self._sums:
+            self._sums[group] += sums
+        elif not operation.after or group > operation.after:
+            self._add_group(group, sums)
 
-    def _drop_later_groups(self) -> None:
-        groups, limit = sorted(self._groups), self._operation.limit
-        if len(groups) > limit:
-            self._last_group = groups[limit - 1]
-            dropped_sums = map(self._groups.pop, groups[limit:])
-            self._other_sums = list(map(sum, zip(self._other_sums, *dropped_sums, strict=True)))
+    def _add_group(self, group: UsageGroup, sums: int) -> None:
+        """The last group only falls, so one that was dropped never returns with a part of its sums."""
+        if len(self._groups) == self._operation.limit:
+            self._has_later_groups = True
+            if group > self._groups[-1]:
+                return
+            del self._sums[self._groups.pop()]
+        insort(self._groups, group)
+        self._sums[group] = sums
 
 
 async def compute_usage(log: LogStorage, operation: GetUsage) -> UsageReport:
@@ -104,7 +105,7 @@ async def compute_usage(log: LogStorage, operation: GetUsage) -> UsageReport:
     (((expired_before, _),),) = await log.read_snapshot(Query(_SELECT_BOUNDS))
     if _get_first_complete_time(expired_before) > since:
         raise StorageUnavailableError("receipts of the period have expired during the report")
-    return sums.build_report()
+    return await sums.build_report(log)
 
 
 async def _scan_refunds(
@@ -130,6 +131,7 @@ def _get_first_complete_time(expired_before: int) -> int:
     return expired_before and expired_before + MAX_LIST_DELAY_SECONDS
 
 
-def _build_row(group: UsageGroup, sums: Sequence[int]) -> UsageRow:
+def _build_row(group: UsageGroup, packed_sums: int) -> UsageRow:
     hour, wallet_id, key_id, user, model = group
+    sums = _SUMS.unpack(packed_sums.to_bytes(_SUMS.size))
     return UsageRow(hour or None, wallet_id or None, key_id or None, user or None, model or None, *sums)
