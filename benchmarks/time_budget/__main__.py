@@ -28,7 +28,7 @@ def print_phases(name, rows):
     slowest = totals.argsort()[-max(1, len(rows) // 100) :]
     columns = {**dict(zip(rows[0].phases, values.T, strict=True)), "**total**": totals, "limit": limits}
     print_table(
-        f"{name}: {len(rows):,} streams, in seconds",
+        f"{name}: {len(rows):,}, in seconds",
         ["Phase", "p50", "p90", "p99", "Mean", "Mean of the slowest 1%"],
         [
             [phase, *np.percentile(column, [50, 90, 99]), column.mean(), column[slowest].mean()]
@@ -44,7 +44,7 @@ def print_groups(name, rows, attribute):
     groups = {key: totals[keys == key] for key in sorted(set(keys))}
     print_table(
         f"{name}, by {attribute}",
-        [attribute, "Streams", "p50", "p99", "In the slowest 1%"],
+        [attribute, "Count", "p50", "p99", "In the slowest 1%"],
         [
             [key, len(group), *np.percentile(group, [50, 99]), int((group > threshold).sum())]
             for key, group in groups.items()

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from nobleflow.bench import history
 from nobleflow.bench.report.attribution import StreamHistory
+from nobleflow.bench.report.samples import compute_added_latencies
 from nobleflow.worker.simulated import get_prefill_seconds
 
 FAILOVER_SECONDS = 1.0
@@ -130,6 +131,10 @@ def divide_stream(receipt, stream, workers, faults):
     end = next((response.end for response in request.responses if response.end), None)
     if end is not None and jobs[-1].finished_at is not None:
         yield "Answer", divide_answer(request, first_token, jobs[-1], worker, end)
+    if request.arrival_times is not None:
+        cause = "local worker" if faults.find_router_id(first_job) == response.router_id else "relayed"
+        for seconds in compute_added_latencies(request.arrival_times, jobs).tolist():
+            yield "Sampled tokens", Row({"added latency": seconds}, 0.0, response.router_id, cause)
     if request.stall_ended_at:
         yield from divide_stall(receipt, request, jobs, workers, faults, response.router_id)
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from nobleflow.bench.history import (
     FINGERPRINT_BYTES,
+    ArrivalTimes,
     FaultRecord,
     JobRecord,
     RequestRecord,
@@ -126,7 +127,8 @@ def _add_stream(
     samples.counts["redirected_streams"] += request.responses[0].error_code == REDIRECT_CODE
     _add_first_token(samples, request)
     _add_placement(samples, request, jobs, faults)
-    _add_latencies(samples, request, jobs)
+    if request.arrival_times is not None:
+        samples.added_latencies.append(compute_added_latencies(request.arrival_times, jobs))
     _add_handoffs(samples, stream, jobs, faults)
     _add_worker_time(samples, stream, jobs, end.token_count if end else 0)
     worker_faults = [fault for job in jobs for fault in faults.list_job_faults(job)]
@@ -169,10 +171,8 @@ def _add_placement(samples: Samples, request: RequestRecord, jobs: list[JobRecor
         samples.counts["relayed_streams"] += faults.find_router_id(job) != accepting_router_id
 
 
-def _add_latencies(samples: Samples, request: RequestRecord, jobs: list[JobRecord]) -> None:
-    if request.arrival_times is None:
-        return
-    offsets, arrival_times = request.arrival_times.decode()
+def compute_added_latencies(arrivals: ArrivalTimes, jobs: list[JobRecord]) -> NDArray[np.float64]:
+    offsets, arrival_times = arrivals.decode()
     emit_times = np.full(int(offsets.max(initial=0)) + 1, np.nan)
     for job in jobs:
         if job.emit_times is not None:
@@ -183,7 +183,7 @@ def _add_latencies(samples: Samples, request: RequestRecord, jobs: list[JobRecor
             is_received = (job_offsets < len(emit_times)) & (job_times >= job.assigns[0].received_at)
             emit_times[job_offsets[is_received]] = job_times[is_received]
     latencies = arrival_times - emit_times[offsets]
-    samples.added_latencies.append(np.maximum(latencies[~np.isnan(latencies)], 0))
+    return np.maximum(latencies[~np.isnan(latencies)], 0)
 
 
 def _add_handoffs(samples: Samples, stream: StreamHistory, jobs: list[JobRecord], faults: FaultIndex) -> None:
