@@ -31,10 +31,17 @@ class PauseDetector:
         self._clock = clock
         self.read_at = self.checked_at = clock.monotonic()
         """The last two timeout checks. Timers can precede pending input, unless it predates `read_at`."""
+        self._waited_seconds, self._timeout_factor = 0.0, 1.0
         self.restart_measurement()
 
-    def record_check(self, now: float) -> None:
+    def record_check(self, now: float, timeout_factor: float) -> None:
+        """`timeout_factor` is that of the congestion monitor, and applies until the next check."""
+        self._waited_seconds, self._timeout_factor = self.measure_waited_seconds(now), timeout_factor
         self.read_at, self.checked_at = self.checked_at, now
+
+    def measure_waited_seconds(self, now: float) -> float:
+        """Return a monotonic time that leaves out this process's stalls, and runs slower while peers are late."""
+        return self._waited_seconds + min(now - self.checked_at, MAX_CLOCK_STEP_SECONDS) / self._timeout_factor
 
     @property
     def check_interval_seconds(self) -> float:

@@ -187,7 +187,9 @@ class RouterCore:
         directory, slots = self._registry.directory, self._registry.slots
         self._acquirer = SlotAcquirer(slots, directory, outbox, random)
         self._holds = SlotHolds(self._acquirer, directory, outbox)
-        self._handoffs = HandoffContext(config, outbox, slots, self._acquirer, directory, penalties, self._permits)
+        self._handoffs = HandoffContext(
+            config, outbox, slots, self._acquirer, directory, penalties, self._permits, self._pauses
+        )
         self._vocabularies = VocabularyCatalog(vocabularies, clock, outbox)
         vocabulary_table = VocabularyTable()
         self._writers: WriterTable[StreamLeader] = WriterTable(vocabulary_table, random)
@@ -348,9 +350,9 @@ class RouterCore:
     def _check_timeouts(self, workers_read_at: float) -> None:
         """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
         pauses, now = self._pauses, self._clock.monotonic()
-        pauses.record_check(now)
-        read_at = pauses.read_at
         self._congestion.check_timeouts(now)
+        pauses.record_check(now, self._congestion.timeout_factor)
+        read_at = pauses.read_at
         lag_seconds = pauses.check_interval_seconds - self._get_timer_interval()
         self._shedder.record_timer_lag(lag_seconds)
         self._congestion.record_timer_lag(lag_seconds, now)
@@ -363,7 +365,7 @@ class RouterCore:
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
         self._reachability.check_timeouts(read_at, now)
-        self._redundancy.check_segments(now, self._congestion.timeout_factor, is_draining=self._drain is not None)
+        self._redundancy.check_segments(now, pauses.measure_waited_seconds(now), is_draining=self._drain is not None)
         had_quorum = self._allocator.has_quorum
         self._allocator.check_followers(now)
         if self._allocator.has_quorum != had_quorum:

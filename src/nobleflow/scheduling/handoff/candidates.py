@@ -8,6 +8,7 @@ from typing import NamedTuple
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.pauses import PauseDetector
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
@@ -35,6 +36,7 @@ class HandoffContext:
     directory: PoolDirectory
     penalties: Penalties
     permits: PermitCoordinator
+    pauses: PauseDetector
     grants: GrantTable = field(default_factory=GrantTable)
 
 

@@ -15,7 +15,6 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import (
     LEASE_TIMEOUT_SECONDS,
-    MAX_SEARCH_STEP_SECONDS,
     RENEWAL_INTERVAL_SECONDS,
     REPLACEMENT_TIMEOUT_SECONDS,
     UNDELAYED_SEARCH_SECONDS,
@@ -644,10 +643,10 @@ class Handoff:
             self._search_seconds, self._counted_at = 0.0, None
             return None
         is_waiting = self._candidates.awaits_permit or any(job.is_preparing for job in self._candidates.jobs)
+        waited_seconds = self._context.pauses.measure_waited_seconds(now)
         if self._counted_at is not None and not is_waiting:
-            timeout_factor = self._context.outbox.timeout_factor
-            self._search_seconds += min(now - self._counted_at, MAX_SEARCH_STEP_SECONDS) / timeout_factor
-        self._counted_at = now
+            self._search_seconds += waited_seconds - self._counted_at
+        self._counted_at = waited_seconds
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
             return None
         if now < self._candidates.delayed_at + UNDELAYED_SEARCH_SECONDS:

@@ -10,7 +10,6 @@ from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
-from nobleflow.protocol.timeouts import MAX_REDUNDANCY_STEP_SECONDS
 from nobleflow.streams.segments.followers import select_replacement
 
 REVIEW_INTERVAL_SECONDS = 0.25
@@ -34,8 +33,8 @@ class RedundancyController:
         self._info = info
         self._membership = membership
         self._reviewed_at = 0.0
-        self._running_seconds = 0.0
-        """Leaves out the stalls of this process, and runs slower during congestion, which is no peer's failure."""
+        self._waited_seconds = 0.0
+        """From `PauseDetector`, because neither a stall of this process nor congestion is a peer's failure."""
         self._health: dict[ProcessId, tuple[bool, float]] = {}
         """Whether each peer is failing, and since when that has been so."""
         self._peers: Sequence[Peer] = ()
@@ -47,16 +46,15 @@ class RedundancyController:
         self._redundant_ids: set[SegmentId] = set()
         """The closed segments that need no review until a peer's health changes."""
 
-    def check_segments(self, now: float, timeout_factor: float, *, is_draining: bool) -> None:
-        if (elapsed_seconds := now - self._reviewed_at) < REVIEW_INTERVAL_SECONDS:
+    def check_segments(self, now: float, waited_seconds: float, *, is_draining: bool) -> None:
+        if now - self._reviewed_at < REVIEW_INTERVAL_SECONDS:
             return
-        self._reviewed_at = now
-        self._running_seconds += min(elapsed_seconds, MAX_REDUNDANCY_STEP_SECONDS) / timeout_factor
+        previous_seconds, self._waited_seconds, self._reviewed_at = self._waited_seconds, waited_seconds, now
         self._update_health()
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
                 self._check_open_segment(segment_id, retained_ids, is_draining)
-        if self._running_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS + MAX_REDUNDANCY_STEP_SECONDS:
+        if previous_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS:
             self._redundant_ids.clear()
         closed_ids = set(self._journal.list_closed_segments())
         self._redundant_ids &= closed_ids
@@ -71,20 +69,20 @@ class RedundancyController:
         failing_ids.update(peer.info.process_id for peer in members if has_unhealthy_disk(peer))
         if peers is self._peers and failing_ids == self._failing_ids:
             return
-        self._peers, self._failing_ids, self._health_changed_at = peers, failing_ids, self._running_seconds
+        self._peers, self._failing_ids, self._health_changed_at = peers, failing_ids, self._waited_seconds
         health = {}
         for peer in peers:
             process_id = peer.info.process_id
             is_failing = not peer.is_alive or process_id in failing_ids
             was_failing, since = self._health.get(process_id, (None, 0.0))
-            health[process_id] = is_failing, since if is_failing == was_failing else self._running_seconds
+            health[process_id] = is_failing, since if is_failing == was_failing else self._waited_seconds
         self._health = health
         infos = [peer.info for peer in peers if not (health[peer.info.process_id][0] or peer.info.is_retiring)]
         self._zones, self._router_ids = {info.zone for info in infos}, {info.router_id for info in infos}
 
     def _has_failed(self, process_id: ProcessId, min_seconds: float) -> bool:
         is_failing, since = self._health.get(process_id, (process_id != self._info.process_id, 0.0))
-        return is_failing and self._running_seconds - since >= min_seconds
+        return is_failing and self._waited_seconds - since >= min_seconds
 
     def _check_open_segment(self, segment_id: SegmentId, retained_ids: list[ProcessId], is_draining: bool) -> None:
         if self._journal.count_serving_members(segment_id) == REPLICA_COUNT:
@@ -181,7 +179,7 @@ class RedundancyController:
 
         def is_candidate(peer: Peer) -> bool:
             is_failing, since = self._health[peer.info.process_id]
-            is_stable = peer.info.process_id in former_ids or self._running_seconds - since >= CANDIDATE_AFTER_SECONDS
+            is_stable = peer.info.process_id in former_ids or self._waited_seconds - since >= CANDIDATE_AFTER_SECONDS
             has_healthy_disk = peer.load.accepts_segments and peer.info.router_id not in unhealthy_router_ids
             return not is_failing and is_stable and has_healthy_disk
 
