@@ -14,7 +14,6 @@ from nobleflow.journal.consensus.replica_set import ReplicaSet
 from nobleflow.journal.consensus.snapshot_transfer import SnapshotReceiver, SnapshotSender
 from nobleflow.journal.consensus.terms import is_forced_term
 from nobleflow.journal.consensus.voter_configuration import VoterConfiguration, build_first_configuration, list_holders
-from nobleflow.journal.deletion.horizons import HorizonCheck
 from nobleflow.journal.deletion.inventory import InventoryExchange
 from nobleflow.journal.deletion.item_erasure import ItemEraser
 from nobleflow.journal.deletion.tombstones import build_ranges
@@ -39,6 +38,7 @@ from nobleflow.journal.messages import (
     SnapshotRequest,
     TermQuery,
 )
+from nobleflow.journal.old_formats import HorizonCheck
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 
 MAX_STUCK_SEGMENT_QUERIES = 16

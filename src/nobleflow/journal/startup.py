@@ -4,6 +4,7 @@ from nobleflow.journal.consensus.health import MonitoredStorage
 from nobleflow.journal.consensus.segment_log import UNKNOWN_BOOT_IDS, SegmentLog
 from nobleflow.journal.consensus.terms import get_first_term
 from nobleflow.journal.consensus.voter_configuration import list_holders
+from nobleflow.journal.old_formats import convert_catalog
 from nobleflow.journal.storage.catalog import CATALOG_NAME, Catalog, decode_catalog
 from nobleflow.journal.storage.records import STATE_RECORD_KIND, Record
 from nobleflow.journal.storage.snapshot import SNAPSHOT_SUFFIX, Snapshot, decode_snapshot
@@ -18,6 +19,7 @@ class ForeignDataError(ValueError):
 def read_catalog(storage: MonitoredStorage, files: dict[str, int]) -> Catalog:
     if CATALOG_NAME in files:
         if (catalog := decode_catalog(storage.read_file(CATALOG_NAME, 0, files[CATALOG_NAME]))) is not None:
+            convert_catalog(catalog)
             return catalog
         storage.record_corruption(CATALOG_NAME, 0)
     return Catalog()

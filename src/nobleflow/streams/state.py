@@ -4,13 +4,12 @@ from collections.abc import Callable
 from typing import Any, Protocol, get_args
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.leader.stalls import describe_longest_stall, measure_first_token, record_reader_departure
-from nobleflow.streams.old_requests import convert_old_request
+from nobleflow.streams.old_formats import convert_old_request, convert_stored_tokens
 from nobleflow.streams.records import (
     Accept,
     Acknowledge,
@@ -27,7 +26,7 @@ from nobleflow.streams.records import (
     Tokens,
     Unread,
 )
-from nobleflow.streams.token_log import TokenLog, TokenView, parse_text_lines
+from nobleflow.streams.token_log import TokenLog, TokenView
 
 Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | End
 
@@ -51,9 +50,7 @@ class ArchivedStream(Struct, array_like=True, omit_defaults=True, gc=False):
     vocabulary_digest: bytes = b""
 
     def get_tokens(self) -> TokenView:
-        token_ids, texts = parse_text_lines(self.text_lines)
-        all_token_ids = np.concatenate([np.array(token_ids, np.uint32), np.frombuffer(self.token_ids, np.uint32)])
-        return TokenView(self.vocabulary_digest, all_token_ids, texts)
+        return TokenView(self.vocabulary_digest, *convert_stored_tokens(self.text_lines, self.token_ids))
 
 
 class _ArchivedDigest(Struct, array_like=True, gc=False):
@@ -299,7 +296,7 @@ def _apply_text_tokens(streams: dict[int, StreamState], record: TextTokens, obse
         f"receipt={stream.opening.receipt}: tokens of epoch={record.epoch} at offset={record.offset} follow "
         f"epoch={stream.epoch}, token_count={stream.token_count}, end={stream.end}"
     )
-    stream.token_log.append_text_lines(record.line)
+    stream.token_log.append_stored_tokens(record.line)
 
 
 def _apply_transition(streams: dict[int, StreamState], record: Transition, observer: SegmentObserver) -> None:

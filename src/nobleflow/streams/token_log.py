@@ -3,15 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-import msgspec
-import numpy as np
-
 from nobleflow.dataplane.batches import TextBatch, build_text_batch
 from nobleflow.dataplane.kernels import Words
 from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.vocabulary import Vocabulary
-
-_decode_text_lines = msgspec.json.Decoder(tuple[int, list[int], list[str]]).decode_lines
+from nobleflow.streams.old_formats import convert_stored_tokens
 
 
 @dataclass(slots=True)
@@ -30,12 +26,6 @@ class TokenView:
         return store.read_text(self.token_ids, vocabulary, len(self.stored_texts), reader_id, offsets)
 
 
-def parse_text_lines(lines: bytes) -> tuple[list[int], list[str]]:
-    """Read the tokens of journal format 1: one JSON line `[offset, token_ids, texts]` per run."""
-    runs = _decode_text_lines(lines)
-    return [token_id for run in runs for token_id in run[1]], [text for run in runs for text in run[2]]
-
-
 class TokenLog:
     __slots__ = ("_store", "row", "stored_texts", "text_lines", "vocabulary_digest")
 
@@ -50,29 +40,20 @@ class TokenLog:
         """It is valid until the next commit."""
         return TokenView(self.vocabulary_digest, self._store.get_token_ids(self.row), self.stored_texts)
 
-    def append_text_lines(self, lines: bytes) -> None:
-        token_ids, texts = parse_text_lines(lines)
-        self._append_token_ids(np.array(token_ids, np.uint32))
-        self.stored_texts = [*self.stored_texts, *texts]
-        self.text_lines += lines
+    def append_stored_tokens(self, text_lines: bytes, encoded_ids: bytes = b"") -> None:
+        token_ids, texts = convert_stored_tokens(text_lines, encoded_ids)
+        self.stored_texts, self.text_lines = (*self.stored_texts, *texts), self.text_lines + text_lines
+        offset = self.row.token_count
+        self._store.reserve_capacity(self.row, offset + len(token_ids))
+        self.row.token_count += len(token_ids)
+        self._store.get_token_ids(self.row)[offset:] = token_ids
 
     def encode_token_ids(self) -> bytes:
         """Return the tokens that follow `text_lines`."""
         return self._store.get_token_ids(self.row)[len(self.stored_texts) :].tobytes()
-
-    def load_tokens(self, text_lines: bytes, token_ids: bytes) -> None:
-        if text_lines:
-            self.append_text_lines(text_lines)
-        self._append_token_ids(np.frombuffer(token_ids, np.uint32))
 
     def clear(self) -> None:
         self.row.token_count, self.stored_texts, self.text_lines = 0, (), b""
 
     def release(self) -> None:
         self.row = self._store.release_log(self.row)
-
-    def _append_token_ids(self, token_ids: Words) -> None:
-        offset = self.row.token_count
-        self._store.reserve_capacity(self.row, offset + len(token_ids))
-        self.row.token_count += len(token_ids)
-        self._store.get_token_ids(self.row)[offset:] = token_ids

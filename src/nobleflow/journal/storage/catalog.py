@@ -5,7 +5,7 @@ import msgspec
 from nobleflow.journal.archive.archive_file import IndexLocation
 from nobleflow.journal.consensus.voter_configuration import VoterConfiguration
 from nobleflow.journal.deletion.erasures import Erasures
-from nobleflow.journal.deletion.tombstones import SerialSet, build_ranges
+from nobleflow.journal.deletion.tombstones import SerialSet
 from nobleflow.journal.storage.records import (
     FILE_HEADER_BYTES,
     add_checksum,
@@ -29,9 +29,10 @@ class CloseMarker(msgspec.Struct, array_like=True):
 
 
 class Catalog(msgspec.Struct, array_like=True):
+    """Only journal/old_formats.py reads the fields that name a format."""
+
     markers: dict[SegmentId, CloseMarker] = {}
     format_2_tombstones: dict[SegmentId, None] = {}
-    """`decode_catalog` empties it."""
     format_2_horizons: dict[ProcessId, int] = {}
     """For each opener, the newest segment time among the tombstones that format 2 dropped."""
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
@@ -42,7 +43,6 @@ class Catalog(msgspec.Struct, array_like=True):
     retained_serials: SerialSet = msgspec.field(default_factory=SerialSet)
     """The cluster's segments that have committed an entry and have no tombstone, wherever they are stored."""
     format_4_unverified_ids: dict[SegmentId, str] = {}
-    """`decode_catalog` empties it, like `format_4_retired_ids`."""
     item_countdowns: dict[SegmentId, list[tuple[float, bytes]]] = {}
     """For each open segment, bitmaps of its items after their remaining retention in seconds, the oldest first."""
     format_4_retired_ids: list[ProcessId] = []
@@ -57,7 +57,4 @@ def decode_catalog(data: bytes) -> Catalog | None:
     check_format_version(CATALOG_NAME, data)
     if (content := remove_checksum(data[FILE_HEADER_BYTES:])) is None:
         return None
-    catalog = msgspec.msgpack.decode(content, type=Catalog)
-    catalog.tombstones.add_ranges(build_ranges(catalog.format_2_tombstones))
-    catalog.format_2_tombstones, catalog.format_4_unverified_ids, catalog.format_4_retired_ids = {}, {}, []
-    return catalog
+    return msgspec.msgpack.decode(content, type=Catalog)

@@ -59,7 +59,7 @@ def restore_parts(parts: Sequence[bytes], segment: SegmentObserver) -> None:
         snapshot = _decode_stream(data)
         snapshot.opening.request.generation_request = prompt
         stream = segment.add_stream(snapshot.opening)
-        stream.token_log.load_tokens(snapshot.text_lines, snapshot.token_ids)
+        stream.token_log.append_stored_tokens(snapshot.text_lines, snapshot.token_ids)
         stream.replay_history(snapshot.history)
         segment.handle_assignment(stream)
         for name, value in zip(_TIMING_FIELDS, snapshot.timing, strict=False):

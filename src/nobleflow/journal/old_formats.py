@@ -1,13 +1,22 @@
-"""Format 2 reduced its older tombstones to one time for each opener, which only suggests that a segment has expired."""
+"""All that the journal does for the files of formats 1 to 4. See journal/old-formats.md."""
 
 from nobleflow.journal.archive.store import ArchiveStore
 from nobleflow.journal.consensus.context import Context
 from nobleflow.journal.consensus.replica import Replica
+from nobleflow.journal.deletion.tombstones import build_ranges
 from nobleflow.journal.messages import SegmentBehindHorizon
+from nobleflow.journal.storage.catalog import Catalog
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members, get_segment_time
 
 
+def convert_catalog(catalog: Catalog) -> None:
+    catalog.tombstones.add_ranges(build_ranges(catalog.format_2_tombstones))
+    catalog.format_2_tombstones, catalog.format_4_unverified_ids, catalog.format_4_retired_ids = {}, {}, []
+
+
 class HorizonCheck:
+    """Format 2 reduced its older tombstones to one time for each opener, which names no segment to convert."""
+
     def __init__(self, context: Context, store: ArchiveStore) -> None:
         self._context = context
         self._catalog = store.catalog
