@@ -23,13 +23,20 @@ from nobleflow.ledger.storage.postgres_log import HAS_LOG
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.ledger_scenarios import fetch_value
 from tests.support.integration.openai_clients import MESSAGES, read_journal_text
+from tests.support.integration.probe import build_done
 from tests.support.integration.proxies import build_plaintext_config, run_proxy
 from tests.support.later_release import LATER_VERSIONS, build_later_source
 from tests.support.waiting import wait_until
 
 TOKEN_COUNT = 60
+SMALL_BALANCE = 400
 TIMEOUT_SECONDS = 120
+MAX_STALL_SECONDS = 2
 CURRENT_SOURCE = Path(nobleflow.__file__).parents[1]
+CONNECTION_ERRORS = httpx2.TransportError, openai.APIConnectionError
+
+# A group starts before the single tests, and this one takes nearly as long as the whole real-time step.
+pytestmark = [pytest.mark.real_time, pytest.mark.xdist_group("upgrade")]
 
 
 @pytest.fixture
@@ -47,16 +54,17 @@ def later_source(tmp_path):
 
 
 class SdkLoad:
-    """Unmodified OpenAI SDKs. Every error that a call raises fails the test."""
+    """Unmodified OpenAI SDKs. Every error fails the test, except a lost connection to `crashed_port`."""
 
     def __init__(self, sdk, model):
         self.texts = {}
-        self.expects_lost_connections = False
+        self.crashed_port = None
+        self.chat_ports = []
+        """That of the router of each open streaming chat call."""
+        self.repeated_chat_count = 0
         self.max_stall_seconds = self.max_first_token_seconds = 0.0
-        self.chat_lock = asyncio.Lock()
-        """Held during a streaming chat call, which no unmodified SDK can continue after its router's crash."""
         self._sdk, self._model, self._is_running = sdk, model, True
-        calls = [self._stream_chat, *[self._stream_response, self._create_completion] * 3]
+        calls = [*[self._stream_chat] * 5, *[self._stream_response, self._create_completion] * 3]
         self._call_counts = [0] * len(calls)
         self._task = asyncio.gather(*itertools.starmap(self._repeat_call, enumerate(calls)))
 
@@ -81,12 +89,24 @@ class SdkLoad:
         return completion.id, completion.choices[0].message.content
 
     async def _stream_chat(self, options):
-        async with self.chat_lock:
-            text, times = "", [time.monotonic()]
-            create = self._sdk.chat.completions.create
-            async for chunk in await create(messages=MESSAGES, max_tokens=TOKEN_COUNT, stream=True, **options):
+        """No SDK continues a cut body, so the caller repeats the call with its key, and gets the same answer."""
+        text, times = "", [time.monotonic()]
+        create = self._sdk.chat.completions.create
+        chunks = await create(messages=MESSAGES, max_tokens=TOKEN_COUNT, stream=True, **options)
+        self.chat_ports.append(port := get_router_port(chunks))
+        try:
+            async for chunk in chunks:
                 text += self._record_text(chunk.choices[0].delta.content or "", times)
             return chunk.id, text
+        except CONNECTION_ERRORS:
+            if port != self.crashed_port:
+                raise
+        finally:
+            self.chat_ports.remove(port)
+        self.repeated_chat_count += 1
+        receipt, whole_text = await self._stream_chat(options)
+        assert whole_text.startswith(text)
+        return receipt, whole_text
 
     async def _stream_response(self, options):
         """After a lost connection it continues with `starting_after`, as the SDK's manual describes."""
@@ -102,8 +122,8 @@ class SdkLoad:
                     receipt, cursor = receipt or event.response.id, event.sequence_number
                     text += self._record_text(getattr(event, "delta", ""), times)
                 return receipt, text
-            except (httpx2.TransportError, openai.APIConnectionError):
-                if not self.expects_lost_connections:
+            except CONNECTION_ERRORS:
+                if get_router_port(events) != self.crashed_port:
                     raise
 
     def _record_text(self, text, times):
@@ -113,6 +133,10 @@ class SdkLoad:
             if len(times) > 2:
                 self.max_stall_seconds = max(self.max_stall_seconds, times[-1] - times[-2])
         return text
+
+
+def get_router_port(stream):
+    return int(stream.response.headers["Router-Port"])
 
 
 async def start_release(cluster, node, source, **options):
@@ -184,7 +208,8 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
         )
     cluster, port = probe.cluster, allocate_port()
     routers, ledger_nodes = cluster.routers, cluster.ledger_nodes
-    (tmp_path / "haproxy.cfg").write_text(build_plaintext_config(port, [router.address for router in routers]))
+    config = build_plaintext_config(port, [router.address for router in routers])
+    (tmp_path / "haproxy.cfg").write_text(config + "    http-response set-header Router-Port %sp\n")
 
     async def replace_releases(nodes, source):
         for node in nodes:
@@ -192,6 +217,24 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             await start_release(cluster, node, source)
             await wait_for_health(cluster)
             await load.wait_for_calls()
+
+    async def crash_router(candidates, source):
+        """SIGKILL a router that serves chat calls, and a stream without max_tokens of a small wallet.
+
+        Return the router and that stream's reservation. From version 2 on, its ACCEPT record names a partial one.
+        """
+        router, *_ = await wait_until(lambda: [item for item in candidates if item.port in load.chat_ports])
+        small_probe = await start_probe(cluster, balance=SMALL_BALANCE)
+        stream = await small_probe.start_stream(None, router=router)
+        reserved_credits = (await small_probe.get_document("/v1/wallet"))["reserved"]
+        load.crashed_port = router.port
+        await start_release(cluster, router, source)
+        await wait_for_health(cluster)
+        await load.wait_for_calls()
+        load.crashed_port = None
+        assert await stream.wait_for_end() == build_done(SMALL_BALANCE)
+        await small_probe.verify_streams(stream)
+        return router, reserved_credits
 
     async def find_primary():
         roles = await asyncio.gather(*map(cluster.get_ledger_role, ledger_nodes))
@@ -212,13 +255,9 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             await replace_releases([*standbys, primary, *routers[:2]], CURRENT_SOURCE)
             assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr
 
-            async with load.chat_lock:
-                load.expects_lost_connections = True
-                await start_release(cluster, routers[1], previous_source)  # With SIGKILL.
-            await wait_for_health(cluster)
-            await load.wait_for_calls()
-            load.expects_lost_connections = False
-            await replace_releases([routers[0], *ledger_nodes], previous_source)
+            crashed_router, reserved_credits = await crash_router(routers[:2], previous_source)
+            assert reserved_credits == SMALL_BALANCE
+            await replace_releases([*{*routers[:2]} - {crashed_router}, *ledger_nodes], previous_source)
 
             await replace_releases([*routers, *ledger_nodes[:2]], CURRENT_SOURCE)
             status = await run_json_command(cluster, "status")
@@ -235,14 +274,16 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
             assert await close_key(probe)
             await wait_until(lambda: has_ledger_log(ledger_nodes[0]), TIMEOUT_SECONDS, interval_seconds=0.2)
-            await load.wait_for_calls()
+            _, reserved_credits = await crash_router(routers, CURRENT_SOURCE)
+            assert 0 < reserved_credits < SMALL_BALANCE
             await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)
         finally:
             await load.stop()
 
-    for name in ("max_stall_seconds", "max_first_token_seconds"):
+    for name in ("max_stall_seconds", "max_first_token_seconds", "repeated_chat_count"):
         record_property(name, getattr(load, name))
         print(f"{name}={getattr(load, name):.2f} in {len(load.texts)} calls")
+    assert load.max_stall_seconds < MAX_STALL_SECONDS
     await probe.verify_balance(TOKEN_COUNT * len(load.texts))
     for receipt, text in load.texts.items():
         assert text == await read_journal_text(probe, receipt)
