@@ -140,3 +140,5 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Maintainer review](maintainer-review.md) | The manual followed by a newcomer, and the code's structure |
 | [Package layout](package-layout.md) | Dividing four flat packages by job, and what the static checks missed |
 | [Review of replaced tests](test-review-0.5.0.md) | Which tests the withdrawn promises of 0.5.0 changed, which were weaker, and what was restored |
+| [Old formats](old-formats.md) | Where the data of earlier releases is converted, and why it is not rewritten |
+| [The time of the test suite](ci-time.md) | More processes, orders that gained nothing, and two causes of rare failures |

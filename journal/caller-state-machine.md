@@ -64,4 +64,4 @@ The API now computes a `KeyPolicy` and a `ClosePolicy`. `OPEN` stores the reques
 |---|---|
 | Keep the stored fields, and derive the policies on each access | No new format, but the API would still set four fields whose combinations are mostly invalid. |
 | Ignore the old fields | A key that a router had derived would count as the application's, and hold its credits for the resume window instead of 3 s. |
-| **Decode the old fields, and convert them in `old_requests.py`** | Chosen. |
+| **Decode the old fields, and convert them in `old_formats.py`** | Chosen. |

@@ -9,9 +9,13 @@ router was slow.
 `protocol/pauses.py` measures them, and `protocol/timeouts.py` has every threshold. The core, `OwnHealth` and the readers' registry each stored the time of the same
 check, and now use one `PauseDetector`. No value changed, with one exception of no practical effect: `OwnHealth` used to see no stall before the first check.
 
-Three components still measure their own intervals, and cap them: the journal's `RunningClock` at 0.1 s, a search for a worker at 0.25 s, and the replacement of a
-segment's member at 0.5 s. They sample at different moments, so one shared clock would change when elections start. That was not tried. The congestion monitor
-infers a stall from the age of peers' frames, which is another measurement.
+At first, three components still measured their own intervals, and capped them: the journal's `RunningClock` at 0.1 s, a search for a worker at 0.25 s, and the
+replacement of a segment's member at 0.5 s. The last two now read `PauseDetector.measure_waited_seconds`, and 0.1 s is the only cap. That time also advances
+between two checks, so a search that starts just after a stall is charged nothing of it. A process whose checks are over 0.1 s apart now waits longer before
+it replaces a member, as it already did before an election.
+
+The journal keeps its `RunningClock`, in the same module and with the same cap, because it also runs without a router's core and applies the congestion factor to
+each timeout itself. The congestion monitor infers a stall from the age of peers' frames, which is another measurement.
 
 ## Penalties
 
