@@ -55,12 +55,18 @@ with one more record and two more migrations. All processes shared three cores o
 
 With the record's gate removed, the test fails.
 
+Since 0.6.0 the test starts from the real 0.5.0, has eleven callers, and kills a router before and after `finalize`. In its first such run, on three busy cores,
+1,337 calls completed, the longest gap between tokens was 0.32 s, and the longest wait for a first token 3.3 s. It now asserts the limit of 2 s for gaps, so it runs in the real-time step.
+
+Version 2 adds no record type, but gates fields of existing ones. The test crosses `Accept.reserved_token_count` with its ledger operation
+`ExtendReservation`: a small wallet's stream reserves everything at version 1 and a part at version 2, and survives its router's crash both times.
+It also crosses `CloseIdempotencyKey`, and the ledger's switch to the log.
+
 ## Limits
 
-- No unmodified SDK continues a streaming chat call after its router's crash. The test has such calls during every restart, but not
-  during the crash. Non-streaming calls and Responses streams run through it, with idempotency keys.
+- A streaming chat call fails if its own connection ends at the router that crashes. HAProxy has sent the status by then and cannot resume a body, the protocol has no
+  cursor, and the SDK retries only before the body. Chat calls run through both crashes, and all others must complete. The test repeats a cut one with its key,
+  four times in that run, and requires the same text and one charge. Our SDK transports do continue such a call.
 - A node that is turned back between the check and the rise exits when it learns the version, and must be upgraded again.
 - A router with an empty or old disk opens its journal before its first link tells it to exit.
-- `allows_type` has no caller in 0.5.0, which has nothing to gate. The snapshot test checks that a new type declares its version, and only the
-  upgrade test checks that the code obeys it.
-- The first release after 0.5.0 must start the upgrade test's cluster from the source of 0.5.0. Today that side is the present source.
+- The snapshot test checks that a new type declares its version, and only the upgrade test checks that the code obeys it.

@@ -10,12 +10,11 @@ router was slow.
 check, and now use one `PauseDetector`. No value changed, with one exception of no practical effect: `OwnHealth` used to see no stall before the first check.
 
 At first, three components still measured their own intervals, and capped them: the journal's `RunningClock` at 0.1 s, a search for a worker at 0.25 s, and the
-replacement of a segment's member at 0.5 s. The last two now read `PauseDetector.measure_waited_seconds`, and 0.1 s is the only cap. That time also advances
-between two checks, so a search that starts just after a stall is charged nothing of it. A process whose checks are over 0.1 s apart now waits longer before
-it replaces a member, as it already did before an election.
+replacement of a segment's member at 0.5 s. The last two now read `PauseDetector.measure_waited_seconds`, with a cap of 0.25 s. That time also advances
+between two checks, so a search that starts just after a stall is charged nothing of it.
 
-The journal keeps its `RunningClock`, in the same module and with the same cap, because it also runs without a router's core and applies the congestion factor to
-each timeout itself. The congestion monitor infers a stall from the age of peers' frames, which is another measurement.
+One cap of 0.1 s for all three failed: a router whose iterations took 0.2 s then missed the limit of 15 s for an interruption. So the journal keeps its
+`RunningClock`, in the same module. The congestion monitor infers a stall from the age of peers' frames, which is another measurement.
 
 ## Penalties
 

@@ -11,6 +11,7 @@ from nobleflow.protocol.timeouts import (
     LONG_PAUSE_SECONDS,
     MAX_BILLED_PAUSE_SECONDS,
     MAX_CLOCK_STEP_SECONDS,
+    MAX_WAIT_STEP_SECONDS,
     MIN_ABSENCE_SECONDS,
     STALL_SECONDS,
 )
@@ -41,7 +42,7 @@ class PauseDetector:
 
     def measure_waited_seconds(self, now: float) -> float:
         """Return a monotonic time that leaves out this process's stalls, and runs slower while peers are late."""
-        return self._waited_seconds + min(now - self.checked_at, MAX_CLOCK_STEP_SECONDS) / self._timeout_factor
+        return self._waited_seconds + min(now - self.checked_at, MAX_WAIT_STEP_SECONDS) / self._timeout_factor
 
     @property
     def check_interval_seconds(self) -> float:

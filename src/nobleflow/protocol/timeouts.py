@@ -24,7 +24,9 @@ MAX_FRAME_WAIT_SECONDS = 0.15
 KEEPALIVE_CHECK_SECONDS = 0.25
 """The longest silence of a response is two of these."""
 MAX_CLOCK_STEP_SECONDS = 0.1
-"""Of the time between two timeout checks, a wait for a peer or a search for a worker counts at most this."""
+"""Of the time between two of its steps, the journal's timeouts count at most this."""
+MAX_WAIT_STEP_SECONDS = 0.25
+"""The same for the search for a worker, and for the wait until a segment's member is replaced."""
 NORMAL_STALL_SECONDS = 0.4
 """A shorter stall of this process does not lengthen its waits for peers."""
 STALL_SECONDS = 0.5
@@ -68,7 +70,7 @@ assert REPLACEMENT_TIMEOUT_SECONDS + DELAY_MEMORY_SECONDS + UNDELAYED_SEARCH_SEC
     "one late timer would postpone an interruption too long"
 )
 assert MAX_TICK_SECONDS / 2 < MAX_BILLED_PAUSE_SECONDS, "the time between a tick's two timers would count as a pause"
-assert MAX_TICK_SECONDS <= MAX_CLOCK_STEP_SECONDS, "the running time would advance slowly between two ticks"
+assert MAX_TICK_SECONDS <= MAX_CLOCK_STEP_SECONDS, "the journal's clock would run slowly between two ticks"
 assert NORMAL_STALL_SECONDS <= STALL_SECONDS, "a stall that excuses workers would not excuse peers"
 assert MAX_BILLED_PAUSE_SECONDS < LONG_PAUSE_SECONDS, "every pause would verify all readers"
 assert (

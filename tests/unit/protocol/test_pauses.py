@@ -68,11 +68,11 @@ def test_stall_is_visible_before_and_after_the_check_that_ends_it(seconds, expec
 
 def test_waited_time_leaves_out_stalls_and_runs_slower_during_congestion():
     detector = PauseDetector(FakeClock())
-    assert [detector.measure_waited_seconds(now) for now in (0.05, 0.1, 5)] == [0.05, 0.1, 0.1]
+    assert [detector.measure_waited_seconds(now) for now in (0.05, 0.2, 5)] == [0.05, 0.2, 0.25]
 
     detector.record_check(5, timeout_factor=4)
 
-    assert [detector.measure_waited_seconds(now) for now in (5, 5.08, 9)] == pytest.approx([0.1, 0.12, 0.125])
+    assert [detector.measure_waited_seconds(now) for now in (5, 5.08, 9)] == pytest.approx([0.25, 0.27, 0.3125])
 
 
 def test_running_clock_leaves_out_stalls_and_dates_the_end_of_an_absence():
