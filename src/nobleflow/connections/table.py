@@ -175,7 +175,11 @@ class ConnectionTable:
         self.is_deferred = is_deferred
 
     def poll(self, workers: Sequence[WorkerRow] = _NO_WORKERS) -> None:
-        """Read the ready sockets, except those of `workers` whose read is postponed, and date the others' input."""
+        """Read the ready sockets, except those of `workers` whose read is postponed, and date the others' input.
+
+        The queued writes go first, so that they carry the TCP acknowledgements which the reads would send.
+        """
+        self._write_messages()
         self._poll_connections(self.batch_epoll_fd, workers)
 
     def poll_without_accepting(self) -> None:
@@ -438,12 +442,15 @@ class ConnectionTable:
         if len(self._connections) < connection_count:
             self._report_urgent_input()
 
-    def _flush_output(self) -> None:
-        """A connection that ends during this call may have new messages, so it waits for the next one."""
-        ending_connections, self._ending_connections = self._ending_connections, {}
+    def _write_messages(self) -> None:
         if self.write_queue:
             for event in loops.write_messages(*self.write_queue.take_messages(), self.rows.rows, self._bios[1]):
                 self._handle_event(*event)
+
+    def _flush_output(self) -> None:
+        """A connection that ends during this call may have new messages, so it waits for the next one."""
+        ending_connections, self._ending_connections = self._ending_connections, {}
+        self._write_messages()
         for connection in ending_connections:
             connection.finish_output()
             if connection.protocol is None:

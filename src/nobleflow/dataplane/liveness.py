@@ -25,6 +25,7 @@ class WorkerRow(TableRow):
     step_deadline: float
     next_read_at: float
     """A tick before this time leaves the worker's frames in its socket."""
+    next_ping_at: float
     arrived_at: float
     """When the last of the reports that are read but not parsed reached the socket, or 0 if that is unknown."""
     step_count: Int32
@@ -34,6 +35,8 @@ class WorkerRow(TableRow):
     held_slot_count: Int32
     is_silent: bool
     is_in_reserve: bool
+    is_fleet_losing_workers: bool
+    """A copy of its pool's alarm."""
     needs_review: bool
     is_watched: bool
     """Each report is an event."""

@@ -9,11 +9,10 @@ not send a frame for each token.
 from collections.abc import Sequence
 from typing import Any
 
-from nobleflow.dataplane.kernels import compile_kernel
+from nobleflow.dataplane.kernels import compile_helper, compile_kernel
 from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.prefills import JobRow
 from nobleflow.dataplane.tables import INDEX_MASK, Table
-from nobleflow.protocol.worker import SendWindow
 
 _READ_SECONDS = 0.01
 """A socket that was ready at the tick is read up to this long after it, with the frames that came meanwhile."""
@@ -27,29 +26,33 @@ class ReadSchedule:
         self.is_alternating = False
         self.needs_windows = False
         """The CPU is so full that workers get send windows even while the fleet loses workers."""
+        self.even_tick_at = self._tick_seconds = 0.0
         self._workers = workers
         self._jobs = jobs
-        self._tick_seconds = self._even_tick_at = 0.0
+
+    @property
+    def period_seconds(self) -> float:
+        """The time between two reads of a decoding worker, or 0 unless the reads alternate."""
+        return 2 * self._tick_seconds * self.is_alternating
 
     def start_tick(self, tick_number: int, due_at: float, tick_seconds: float, now: float) -> None:
-        self._tick_seconds, self._even_tick_at = tick_seconds, due_at - tick_number % 2 * tick_seconds
+        self._tick_seconds, self.even_tick_at = tick_seconds, due_at - tick_number % 2 * tick_seconds
         if self.is_alternating:
             postpone_reads(self._workers.rows, self._jobs.rows, tick_number, tick_seconds, now)
 
-    def build_window(self, worker: WorkerRow, now: float, *, is_losing_workers: bool) -> SendWindow | None:
-        """Return the window for a ping that is sent at `now`. It ends when a frame would miss the worker's tick.
 
-        The tokens that a worker holds are lost with it, which adds half a period to the mean stall of its streams.
-        """
-        period_seconds = 2 * self._tick_seconds
-        lead_seconds = _MIN_LEAD_SECONDS + _LEAD_DEVIATION_COUNT * worker.deviation_seconds
-        duration_seconds = lead_seconds + _READ_SECONDS + worker.deviation_seconds / 2
-        is_useful = self.is_alternating and lead_seconds < self._tick_seconds
-        if not is_useful or (is_losing_workers and not self.needs_windows):
-            return None
-        read_time = self._even_tick_at + (worker.handle & INDEX_MASK) % 2 * self._tick_seconds
-        delay_seconds = (read_time - worker.round_trip_seconds - lead_seconds - now) % period_seconds
-        return SendWindow(period_seconds, delay_seconds, duration_seconds)
+@compile_helper
+def compute_window(worker: WorkerRow, period_seconds: float, even_tick_at: float, now: float) -> tuple[float, float]:
+    """Return the delay and the duration of the send window for a ping that is sent at `now`, or zeros for none.
+
+    It ends when a frame would miss the worker's tick.
+    """
+    lead_seconds = _MIN_LEAD_SECONDS + _LEAD_DEVIATION_COUNT * worker.deviation_seconds
+    if lead_seconds >= period_seconds / 2:
+        return 0.0, 0.0
+    read_time = even_tick_at + (worker.handle & INDEX_MASK) % 2 * period_seconds / 2
+    delay_seconds = (read_time - worker.round_trip_seconds - lead_seconds - now) % period_seconds
+    return delay_seconds, lead_seconds + _READ_SECONDS + worker.deviation_seconds / 2
 
 
 @compile_kernel

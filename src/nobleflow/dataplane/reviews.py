@@ -1,4 +1,4 @@
-"""Each worker is pinged and reviewed twice a second. The scheduler sees only those with something to decide."""
+"""Each worker is reviewed twice a second. The scheduler sees only those with something to decide."""
 
 from collections.abc import Sequence
 from enum import IntEnum
@@ -7,9 +7,9 @@ import numpy as np
 
 from nobleflow.dataplane.batches import append_event, create_events, list_events
 from nobleflow.dataplane.kernels import compile_helper, compile_kernel
-from nobleflow.dataplane.liveness import WorkerRow, compute_ping_sequence
+from nobleflow.dataplane.liveness import WorkerRow
 from nobleflow.dataplane.prefills import JobRow
-from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SECONDS
+from nobleflow.protocol.worker import PING_INTERVAL_SECONDS
 
 IDLE_JOB_SECONDS = 0.5
 MIN_SLOW_STEP_SECONDS = 0.125
@@ -20,9 +20,7 @@ NO_SAMPLE = -1
 class ReviewEvent(IntEnum):
     LATE = 0
     """A deadline has passed."""
-    PING = 1
-    """The value is 1 for a worker that must report as often as a busy one."""
-    REVIEW = 2
+    REVIEW = 1
     """The value is the period's time per decode step in microseconds, or NO_SAMPLE."""
 
 
@@ -61,21 +59,14 @@ def check_workers(
                 new_token_count = job.next_offset - job.reviewed_offset
                 token_counts[job.worker_index] = max(token_counts[job.worker_index], new_token_count)
             job.reviewed_offset = -1 if job.awaits_assign else job.next_offset
-    events, event_count = create_events(3 * len(workers)), 0
+    events, event_count = create_events(2 * len(workers)), 0
     for index in range(len(workers)):
         worker = workers[index]
         if worker.handle and (read_at > worker.report_deadline or read_at > worker.step_deadline):
             event_count = append_event(events, event_count, ReviewEvent.LATE.value, worker.handle, 0)
         if not _is_review_due(worker, read_at):
             continue
-        worker.next_review_at, worker.ping_sequence = now + PING_INTERVAL_SECONDS, compute_ping_sequence(now)
-        # A reserve worker is often idle when a storm needs it, so its silence must be noticed just as quickly.
-        interval_seconds = REPORT_INTERVAL_SECONDS if worker.is_in_reserve else PING_INTERVAL_SECONDS
-        worker.requested_idle_interval_seconds = interval_seconds
-        worker.idle_interval_seconds = max(worker.idle_interval_seconds, interval_seconds)
-        event_count = append_event(
-            events, event_count, ReviewEvent.PING.value, worker.handle, int(worker.is_in_reserve)
-        )
+        worker.next_review_at = now + PING_INTERVAL_SECONDS
         step_seconds = _measure_decode_step(worker, token_counts[index], now)
         if worker.needs_review or worker.is_silent or step_seconds > MIN_SLOW_STEP_SECONDS:
             microseconds = NO_SAMPLE if step_seconds < 0 else int(step_seconds * 1e6)

@@ -4,6 +4,7 @@ from random import Random
 import pytest
 
 from nobleflow.dataplane.ingress import Ingress
+from nobleflow.dataplane.pings import build_due_pings
 from nobleflow.dataplane.prefills import JobRow
 from nobleflow.dataplane.read_schedule import postpone_reads
 from nobleflow.dataplane.reviews import check_workers
@@ -24,9 +25,12 @@ def run_tick(ingress, tick_number):
 
 
 @pytest.mark.parametrize(("tick_number", "expected_flags"), [(0, [True, False] * 2), (7, [False, True] * 2)])
-def test_each_tick_postpones_the_other_half_of_the_workers_and_their_reviews(tick_number, expected_flags):
+def test_each_tick_postpones_the_other_half_of_the_workers_with_their_reviews_and_pings(tick_number, expected_flags):
     ingress = Ingress(Random(0))
     workers = [add_decoding_worker(ingress)[0] for _ in range(4)]
+
+    for worker in workers:
+        worker.needs_review = True
 
     run_tick(ingress, tick_number)
 
@@ -34,6 +38,8 @@ def test_each_tick_postpones_the_other_half_of_the_workers_and_their_reviews(tic
     assert all(worker.next_read_at < NOW + TICK_SECONDS for worker in workers)
     events = check_workers(ingress.workers.rows, ingress.jobs.rows, NOW, NOW)
     assert [worker.handle not in {handle for _, handle, _ in events} for worker in workers] == expected_flags
+    pings = dict(build_due_pings(ingress.workers.rows, ingress.read_schedule, 0.0, NOW))
+    assert [worker.handle not in pings for worker in workers] == expected_flags
 
 
 @pytest.mark.parametrize(
@@ -67,8 +73,8 @@ def test_frames_of_a_send_window_arrive_around_the_tick_that_reads_the_worker(ro
     schedule.start_tick(7, NOW, TICK_SECONDS, NOW)
     read_time = NOW + TICK_SECONDS * (worker.next_read_at > NOW)
 
-    window = schedule.build_window(worker, NOW + 0.003, is_losing_workers=False)
+    window = dict(build_due_pings(ingress.workers.rows, schedule, 0.0, read_time + 0.003))[worker.handle].send_window
 
-    first_arrival_time = NOW + 0.003 + window.delay_seconds + round_trip_seconds
+    first_arrival_time = read_time + 0.003 + window.delay_seconds + round_trip_seconds
     lead_seconds = (read_time - first_arrival_time) % window.period_seconds
     assert 0.015 < lead_seconds < window.duration_seconds < 0.04

@@ -42,15 +42,6 @@ class FailureDetector:
         if not (row.silence_timeout_seconds or row.is_silent):
             row.report_deadline = min(row.report_deadline, now + row.round_trip_seconds + row.margin_seconds)
 
-    def expect_hold(self, hold_seconds: float) -> None:
-        """While the fleet loses workers, a step's report is awaited only for the hold that the worker was asked for.
-
-        That time at most halves with each ping, because the worker applies the previous hold until the ping arrives.
-        """
-        row = self._worker.row
-        seconds = max(hold_seconds, row.report_delay_seconds / 2) if self._jobs.pool.is_losing_workers else inf
-        row.report_delay_seconds = min(seconds, REPORT_INTERVAL_SECONDS)
-
     def expect_first_step(self, now: float) -> None:
         """Start the step deadline if the generator was idle until `now`."""
         if not self._needs_steps():

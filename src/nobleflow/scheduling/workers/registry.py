@@ -10,15 +10,16 @@ from nobleflow.cluster.reachability import Reachability
 from nobleflow.cluster.router_urls import RouterUrls
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import compute_ping_sequence
+from nobleflow.dataplane.pings import build_due_pings
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, check_workers
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
-    REPORT_INTERVAL_SECONDS,
     Hello,
     Move,
+    Ping,
     Rejected,
     Welcome,
     check_capabilities,
@@ -160,9 +161,10 @@ class WorkerRegistry:
         if now < session.worker.history.quarantined_until:
             session.suspend_offers(session.worker.history.quarantined_until)
         self._send_welcome(session)
-        session.send_ping(compute_ping_sequence(now), PING_INTERVAL_SECONDS, now)
+        session.send_ping(Ping(compute_ping_sequence(now), self._context.token_hold_seconds, PING_INTERVAL_SECONDS))
         # Workers that reconnect together must not be reviewed together ever after.
-        session.worker.row.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
+        row = session.worker.row
+        row.next_ping_at = row.next_review_at = now + self._random.uniform(0, PING_INTERVAL_SECONDS)
         for status in hello.jobs:
             session.restore_job(status, now)
         return session
@@ -334,17 +336,19 @@ class WorkerRegistry:
 
     # Timers.
 
+    def send_pings(self, now: float) -> None:
+        ingress, hold_seconds = self._context.ingress, self._context.token_hold_seconds
+        for handle, ping in build_due_pings(ingress.workers.rows, ingress.read_schedule, hold_seconds, now):
+            ingress.workers.get_owner(handle).send_ping(ping)
+
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every frame that arrived before `read_at` has been received, so only earlier deadlines have expired."""
         self.parse_reports()
         self._context.penalties.crash_limiter.apply_announcements(now)
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
-        ping_sequence = compute_ping_sequence(now)
         for kind, handle, value in check_workers(workers.rows, jobs.rows, read_at, now):
             session = workers.get_owner(handle)
-            if kind == ReviewEvent.PING:
-                session.send_ping(ping_sequence, REPORT_INTERVAL_SECONDS if value else PING_INTERVAL_SECONDS, now)
-            elif kind == ReviewEvent.LATE:
+            if kind == ReviewEvent.LATE:
                 session.detector.expire_deadlines(read_at, now)
                 if session.worker.is_silent and session.worker.jobs:
                     self._silences.add_session(session)

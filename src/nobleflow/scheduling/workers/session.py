@@ -90,13 +90,10 @@ class WorkerSession:
             self.connection.send_frame(frame)
         self._deferred_frames.clear()
 
-    def send_ping(self, sequence: int, idle_report_interval_seconds: float, now: float) -> None:
-        self.send_deferred_frames()
-        hold_seconds, schedule = self._context.token_hold_seconds, self._context.ingress.read_schedule
-        window = schedule.build_window(self.worker.row, now, is_losing_workers=self.pool.is_losing_workers)
-        # The last step before a window is reported at once, so steps are reported sooner than tokens.
-        self.detector.expect_hold(max(hold_seconds, window.period_seconds / 2) if window else hold_seconds)
-        self.connection.send_frame(Ping(sequence, hold_seconds, idle_report_interval_seconds, window))
+    def send_ping(self, ping: Ping) -> None:
+        if self._deferred_frames:
+            self.send_deferred_frames()
+        self.connection.send_frame(ping)
 
     # Frames from the worker.
 
