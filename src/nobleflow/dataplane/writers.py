@@ -1,6 +1,6 @@
 """The leader's fence. It decides which runs continue a stream, and so what is journaled, delivered and charged."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from random import Random
 from typing import Generic
@@ -43,6 +43,7 @@ from nobleflow.dataplane.tables import (
 )
 from nobleflow.protocol.vocabulary import Vocabulary
 
+PRIORITY_RANK = 1 << 30
 BURST_TOKENS = 256
 """The tokens that an epoch may deliver beyond the model's speed limit."""
 EMPTY_TOKEN_ALLOWANCE = 8
@@ -81,6 +82,9 @@ class WriterRow(TableRow):
     max_tokens: Int32
     context_end_offset: Int32
     """If not 0, the model's context is full or the reservation ends at this offset, which is less than `max_tokens`."""
+    """If not 0, the model's context is full at this offset, which is less than `max_tokens`."""
+    prompt_rank: Int32
+    """The prompt's token count, or PRIORITY_RANK. With `next_offset`, it ranks the stream for a warm standby."""
     first_entry: Int32
     vocabulary_size: Int32
     matcher_index: Int32
@@ -122,6 +126,12 @@ class WriterTable(Generic[Owner]):
 
     def list_timed_owners(self) -> list[Owner]:
         return self.table.list_owners(np.flatnonzero(self.table.get_column("may_have_timeouts")))
+
+    def iterate_longest_owners(self, min_token_count: int) -> Iterator[Owner]:
+        """Yield those with a priority stream or a context of at least `min_token_count`, the longest first."""
+        ranks = self.table.get_column("prompt_rank").astype(np.int64) + self.table.get_column("next_offset")
+        indexes = np.flatnonzero(ranks >= max(min_token_count, 1))
+        return map(self.table.get_owner, indexes[np.argsort(-ranks[indexes], kind="stable")].tolist())
 
     def release_writer(self, writer: WriterRow) -> WriterRow:
         self._patterns.release_region(writer.stop_patterns)

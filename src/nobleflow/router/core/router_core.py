@@ -1,7 +1,7 @@
 """Wires the sans-I/O parts of one router process. The runtime and the simulator both drive it through this class."""
 
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from math import inf
 from random import Random
 from typing import Any, Protocol, cast, get_args
@@ -52,6 +52,7 @@ from nobleflow.router.core.ticks import RELAY_PERIOD_TICKS, NoRuns, TickSchedule
 from nobleflow.scheduling.caches.deletions import CacheDeletions
 from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
+from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import LeaderMessage, RegistryMessage, RelayRuns, RenewJobGroup
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer
@@ -592,7 +593,7 @@ class RouterCore:
         self._sessions.cache_index.remove_expired_prompts(now)
         self._sessions.cache_deletions.check_timeouts(now)
         if self._drain is None:
-            start_standbys(self._handoffs, lambda: (stream.standby for stream in self._streams.values()), now)
+            start_standbys(self._handoffs, self._list_standbys, now)
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
@@ -600,6 +601,9 @@ class RouterCore:
                 pool.rank_workers()
             if self._registry.accepts_workers:
                 rebalance_workers(self._registry, self._info, self._membership, self._random, now)
+
+    def _list_standbys(self, min_token_count: int) -> Iterable[WarmStandby]:
+        return (stream.standby for stream in self._writers.iterate_longest_owners(min_token_count))
 
     def _publish_load(self) -> None:
         self.journal.set_slowness_tolerated(

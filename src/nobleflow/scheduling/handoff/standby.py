@@ -1,6 +1,7 @@
 """A stream's warm standby: a second job that prefills while the primary is healthy, and follows the growing prefix."""
 
 from collections.abc import Callable, Iterable
+from itertools import islice
 from math import inf
 
 from nobleflow.protocol.identifiers import ProcessId
@@ -116,15 +117,21 @@ class WarmStandby:
                 job.send_extend(now, decodes=False)
 
 
-def start_standbys(context: HandoffContext, list_standbys: Callable[[], Iterable[WarmStandby]], now: float) -> None:
-    """Ask for the standbys that this pool or a neighbor would grant, by their rank. Call it a few times a second."""
+def start_standbys(context: HandoffContext, list_standbys: Callable[[int], Iterable[WarmStandby]], now: float) -> None:
+    """Ask for the standbys that this pool or a neighbor would grant, by their rank. Call it a few times a second.
+
+    `list_standbys` yields those of the streams whose context may have that many tokens, in the order of their rank.
+    """
     for pool_key, pool in context.directory.local_pools.items():
         if not pool.start_standby_review(now):
             continue
         loads = context.directory.get_neighbor_loads(pool_key).values()
         thresholds = [pool.min_standby_tokens, *(load.min_standby_tokens for load in loads)]
         if min_token_count := min(filter(None, thresholds), default=0):
-            entries = [(standby.count_unprotected_tokens(pool_key, now), standby) for standby in list_standbys()]
-            entries = sorted((entry for entry in entries if entry[0] >= min_token_count), key=lambda entry: -entry[0])
-            for _, standby in entries[:_MAX_STARTS_PER_ROUND]:
+            standbys = (
+                standby
+                for standby in list_standbys(min_token_count)
+                if standby.count_unprotected_tokens(pool_key, now) >= min_token_count
+            )
+            for standby in list(islice(standbys, _MAX_STARTS_PER_ROUND)):
                 standby.acquire_slot(now)

@@ -45,13 +45,12 @@ def rebalance_workers(
     load = membership.balancer.complete_load(ProcessLoad())
     sibling_deficits: defaultdict[int, float] = defaultdict(float)
     for model, pool in registry.pools.items():
-        sessions = [registry.sessions[worker.worker_id] for worker in pool.workers]
-        arrival_count = sum(now - session.worker.connected_at < REBALANCE_INTERVAL_SECONDS for session in sessions)
-        if arrival_count >= _TOLERANCE_SHARE * len(sessions):
+        arrival_count = sum(now - worker.connected_at < REBALANCE_INTERVAL_SECONDS for worker in pool.workers)
+        if arrival_count >= _TOLERANCE_SHARE * len(pool.workers):
             continue  # The fleet is still connecting, so the shares mean nothing yet.
         peers = membership.list_serving_peers(model)
         local_weight, *weights = compute_worker_weights([load, *(peer.load for peer in peers)])
-        shares = [_Share(info, len(sessions), local_weight)]
+        shares = [_Share(info, len(pool.workers), local_weight)]
         shares += (
             _Share(peer.info, peer.load.pools[model].worker_count, weight)
             for peer, weight in zip(peers, weights, strict=True)
@@ -62,7 +61,9 @@ def rebalance_workers(
             sibling_deficits[index] += deficit
         if sibling_share and not moved_share:
             moved_share, deficits = sibling_share, {info.worker_url: 1.0}
-        moved_count = int(len(sessions) * moved_share + random.random())
+        if not (moved_count := int(len(pool.workers) * moved_share + random.random())):
+            continue
+        sessions = [registry.sessions[worker.worker_id] for worker in pool.workers]
         # A worker that brought a job may have left its last router because that one cannot reach the job's leader.
         sessions = [item for item in sessions if not any(job.is_restored for job in item.worker.jobs.values())]
         sessions.sort(

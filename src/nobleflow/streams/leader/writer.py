@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import ceil, inf
 from typing import TYPE_CHECKING
 
-from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN, WriterEvent
+from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, PRIORITY_RANK, TOKENS_PER_EMPTY_TOKEN, WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.protocol.vocabulary import Vocabulary
@@ -173,6 +173,9 @@ class StreamWriter:
             raise InvalidOutputError("empty_answer")
 
     def _set_context_end(self, prompt_token_count: int) -> None:
+        request = self._state.opening.request
+        prompt_rank = min(prompt_token_count or request.prompt_token_estimate, PRIORITY_RANK)
+        self.row.prompt_rank = PRIORITY_RANK if request.is_priority else prompt_rank
         self._context_end = max(1, self._context_tokens - prompt_token_count)
         self._update_end_offset()
 
