@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Coroutine, Generator
 from errno import ECONNRESET, ESHUTDOWN
 from os import strerror
-from select import EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP
+from select import EPOLLERR, EPOLLET, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP
 from typing import Any, Protocol
 
 from nobleflow.connections.causes import CpuUsageBySender
@@ -246,7 +246,8 @@ class Connection:
         if not self.is_reading():
             urgent_mask |= EPOLLERR
         elif not self._is_queued:
-            batch_mask = EPOLLIN | EPOLLRDHUP
+            # A level-triggered socket is examined once more after each read, when it has left the CPU cache.
+            batch_mask = EPOLLIN | EPOLLRDHUP | EPOLLET * self._owner.is_for_workers
             urgent_mask |= EPOLLIN * self._is_urgent | EPOLLRDHUP * self._owner.is_for_workers
         try:
             self._batch_mask = self._register(self._owner.batch_epoll_fd, self._batch_mask, batch_mask)

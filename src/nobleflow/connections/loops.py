@@ -75,6 +75,8 @@ class ConnectionRow(TableRow):
     fd: Int32
     last_message_index: Int32
     """In the last call of `write_messages` that had a message for it."""
+    is_postponed: bool
+    """The last poll left its input unread. Workers' sockets are edge-triggered, so epoll does not repeat that."""
     has_unsent_bytes: bool
     is_output_ended: bool
 
@@ -101,36 +103,56 @@ def _send_output(row: ConnectionRow, output: Bytes, start: int, end: int, events
     return count
 
 
+@compile_allocating_helper
+def _list_ready_sockets(events: Sequence[EpollEvent], postponed: Integers, rows: Sequence[ConnectionRow]) -> Integers:
+    """Return a row with the handle and the mask of each of `events`, and of each other handle in `postponed`."""
+    sockets, count = np.empty((len(events) + len(postponed), 2), np.int64), 0
+    for event in events:
+        prefetch_row(rows, event.handle)
+    for event in events:
+        row = find_row(rows, event.handle)
+        row.is_postponed = False
+        sockets[count, 0], sockets[count, 1], count = event.handle, event.mask, count + 1
+    for handle in postponed:
+        row = find_row(rows, handle)
+        if row.is_postponed:
+            row.is_postponed = False
+            sockets[count, 0], sockets[count, 1], count = handle, EPOLLIN, count + 1
+    return sockets[:count]
+
+
 @compile_kernel
 def poll_connections(
     epoll_fd: int,
-    ready: Sequence[EpollEvent],
+    events: Sequence[EpollEvent],
+    postponed_bytes: bytearray,
     rows: Sequence[ConnectionRow],
     causes: Sequence[SenderRow],
     workers: Sequence[WorkerRow],
     now: float,
-) -> tuple[bytearray, list[tuple[int, int]], int]:
-    """Return the handles of the readable workers that are within their share, and the others' handles and masks.
+) -> tuple[bytearray, bytearray, list[tuple[int, int]], int]:
+    """Return the handles of the readable workers that are within their share: the due ones, then the postponed ones.
 
-    The former omit each of `workers` whose read is postponed. The last result counts all ready sockets.
+    The next poll must get the latter as `postponed_bytes`. Then return the other sockets' handles and masks, and the
+    number of `events` that were filled.
     """
-    ready_count = poll_events(epoll_fd, ready)
-    handles, handle_count, others = np.empty(ready_count, np.int64), 0, []
-    for index in range(ready_count):
-        prefetch_row(rows, ready[index].handle)
-    for index in range(ready_count):
-        row = find_row(rows, ready[index].handle)
+    event_count = poll_events(epoll_fd, events)
+    sockets = _list_ready_sockets(events[:event_count], np.frombuffer(postponed_bytes, np.int64), rows)
+    for index in range(len(sockets)):
+        row = find_row(rows, sockets[index, 0])
         prefetch_row(causes, row.cause_handle)
         prefetch_row(workers, row.worker_handle)
-    for index in range(ready_count):
-        event = ready[index]
-        row = find_row(rows, event.handle)
-        if row.worker_handle and event.mask == EPOLLIN and not is_over_share(find_row(causes, row.cause_handle), now):
-            if now >= find_row(workers, row.worker_handle).next_read_at:
-                handles[handle_count], handle_count = row.handle, handle_count + 1
+    due, postponed, others = np.empty(len(sockets), np.int64), np.empty(len(sockets), np.int64), []
+    due_count = postponed_count = 0
+    for index in range(len(sockets)):
+        row, mask = find_row(rows, sockets[index, 0]), sockets[index, 1]
+        if not row.worker_handle or mask != EPOLLIN or is_over_share(find_row(causes, row.cause_handle), now):
+            others.append((int(sockets[index, 0]), int(mask)))
+        elif now >= find_row(workers, row.worker_handle).next_read_at:
+            due[due_count], due_count = row.handle, due_count + 1
         else:
-            others.append((int(event.handle), int(event.mask)))
-    return copy_to_bytearray(handles[:handle_count]), others, ready_count
+            postponed[postponed_count], postponed_count, row.is_postponed = row.handle, postponed_count + 1, True
+    return copy_to_bytearray(due[:due_count]), copy_to_bytearray(postponed[:postponed_count]), others, event_count
 
 
 @compile_helper

@@ -105,6 +105,7 @@ class ConnectionTable:
         self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
         self._ready_events = view_rows(EpollEvent, bytearray(_MAX_READY_COUNT * EpollEvent.dtype.itemsize))
         self._received_messages = view_rows(ReceivedMessage, bytearray(ReceivedMessage.dtype.itemsize))
+        self._postponed_handles = bytearray()
         self._bios = create_bio(), create_bio()
         self._input_buffer = np.frombuffer(reserve_memory(loops.INPUT_BUFFER_BYTES), np.uint8)
         self._plaintext_buffer = np.frombuffer(reserve_memory(loops.PLAINTEXT_BUFFER_BYTES), np.uint8)
@@ -173,6 +174,8 @@ class ConnectionTable:
         elif self.is_deferred and not is_deferred:
             self._loop.add_reader(self.batch_epoll_fd, self.poll)
         self.is_deferred = is_deferred
+        if self._postponed_handles and not is_deferred:
+            self._loop.call_soon(self.poll)
 
     def poll(self, workers: Sequence[WorkerRow] = _NO_WORKERS) -> None:
         """Read the ready sockets, except those of `workers` whose read is postponed, and date the others' input.
@@ -249,7 +252,11 @@ class ConnectionTable:
         self, epoll_fd: int, workers: Sequence[WorkerRow]
     ) -> tuple[bytearray, dict[int, int], int]:
         tables = self.rows.rows, self.causes.table.rows, workers
-        handles, others, ready_count = loops.poll_connections(epoll_fd, self._ready_events, *tables, time.monotonic())
+        previous_handles = self._postponed_handles if epoll_fd == self.batch_epoll_fd else bytearray()
+        handles, postponed_handles, others, ready_count = loops.poll_connections(
+            epoll_fd, self._ready_events, previous_handles, *tables, time.monotonic()
+        )
+        previous_handles[:] = postponed_handles
         return handles, dict(others), ready_count
 
     def _read_sockets(

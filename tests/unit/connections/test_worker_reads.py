@@ -47,7 +47,11 @@ async def link():
             await wait_until(lambda: select.select([connection.socket], [], [], 0)[0])
 
         yield SimpleNamespace(
-            row=row, report_sizes=report_sizes, send_report=send_report, poll=lambda: server.table.poll(workers.rows)
+            table=server.table,
+            row=row,
+            report_sizes=report_sizes,
+            send_report=send_report,
+            poll=lambda: server.table.poll(workers.rows),
         )
 
 
@@ -59,6 +63,17 @@ async def test_postponed_workers_report_stays_in_its_socket(link):
         link.poll()
 
         assert link.report_sizes == expected_sizes
+
+
+async def test_postponed_report_is_read_once_the_ticks_end(link):
+    await link.send_report()
+    link.row.next_read_at = inf
+    link.poll()
+    link.poll()
+
+    link.table.set_deferred(False)
+
+    await wait_until(lambda: link.report_sizes == [16])
 
 
 async def test_read_records_when_the_report_arrived(link):

@@ -116,7 +116,7 @@ class CoreHost(Timers, Protocol):
         """While reads are deferred, workers' frames wait in their sockets for `read_worker_sockets`."""
 
     def read_worker_sockets(self, workers: Sequence[WorkerRow], /) -> None:
-        """Send the queued frames. Then read all sockets but those of the `workers` whose `next_read_at` is still to come."""
+        """Send the queued frames. Then read all sockets but those of `workers` with a later `next_read_at`."""
 
 
 class RouterCore:
