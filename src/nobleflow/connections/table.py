@@ -244,7 +244,7 @@ class ConnectionTable:
                     connection.earliest_input_time = previous_poll_time
                     self._queue_connection(connection)
         if self._read_queue and not self._is_batch_scheduled:
-            self._serve_batch()
+            self._serve_batch(follows_poll=True)
         for connection in waiting_connections:
             connection.set_queued(connection in self._read_queue)
 
@@ -312,10 +312,10 @@ class ConnectionTable:
 
     def _serve_scheduled_batch(self) -> None:
         self._is_batch_scheduled = False
-        self._serve_batch()
+        self._serve_batch(follows_poll=False)
         self._report_urgent_input()
 
-    def _serve_batch(self) -> None:
+    def _serve_batch(self, *, follows_poll: bool) -> None:
         """A read can wake a task, which runs after the batch. The previous batch predicts the cost of those."""
         cpu_seconds = time.thread_time()
         end_time = self._choose_batch_end(cpu_seconds)
@@ -323,6 +323,8 @@ class ConnectionTable:
         size = 1
         for size, connection in enumerate(self._read_queue.take_items(), 1):
             starts_handshake = self._awaits_handshake(connection)
+            if starts_handshake and (connection.has_received_fin if follows_poll else not connection.is_established()):
+                connection.abort()  # The client has stopped waiting.
             self._serve_connection(connection)
             start_cpu_seconds, cpu_seconds = cpu_seconds, time.thread_time()
             self._charge_connection(connection, cpu_seconds - start_cpu_seconds)
@@ -353,9 +355,6 @@ class ConnectionTable:
         if not connection.is_reading():
             return
         if self.tls_context is not None and not connection.row.session:
-            if not connection.is_established():
-                connection.abort()  # The client has stopped waiting.
-                return
             connection.row.session = create_session(self.tls_context.pointer, *self._bios)
         handles = bytearray(_HANDLE.pack(connection.handle))
         # With the second read, a request's handler knows from its start that the client may have left.

@@ -16,6 +16,9 @@ from nobleflow.protocol.timeouts import (
     STALL_SECONDS,
 )
 
+_SAMPLE_SECONDS = 0.002
+"""Reading the CPU clock is a system call, so the messages within this time share one."""
+
 
 class Pause(Enum):
     """Clients may have left meanwhile, and their workers' backlog may be read before their closes."""
@@ -67,7 +70,10 @@ class PauseDetector:
 
     def detect_pause(self, now: float, *, is_timer: bool) -> Pause | None:
         """Only a timer shows that the event loop has polled the clients' sockets. Two are due in each tick."""
-        cpu_seconds, unpolled_seconds = self._clock.thread_time(), now - self._polled_at
+        unpolled_seconds = now - self._polled_at
+        if not is_timer and unpolled_seconds <= MAX_BILLED_PAUSE_SECONDS and now < self._ran_at + _SAMPLE_SECONDS:
+            return None
+        cpu_seconds = self._clock.thread_time()
         elapsed_seconds, busy_seconds = now - self._ran_at, cpu_seconds - self._cpu_seconds
         self._ran_at, self._cpu_seconds = now, cpu_seconds
         if is_timer:
