@@ -82,7 +82,6 @@ class WriterRow(TableRow):
     max_tokens: Int32
     context_end_offset: Int32
     """If not 0, the model's context is full or the reservation ends at this offset, which is less than `max_tokens`."""
-    """If not 0, the model's context is full at this offset, which is less than `max_tokens`."""
     prompt_rank: Int32
     """The prompt's token count, or PRIORITY_RANK. With `next_offset`, it ranks the stream for a warm standby."""
     first_entry: Int32
