@@ -12,11 +12,13 @@ from nobleflow.protocol.worker import PING_INTERVAL_SECONDS, REPORT_INTERVAL_SEC
 
 
 def build_due_pings(
-    workers: Sequence[WorkerRow], schedule: ReadSchedule, hold_seconds: float, now: float
+    workers: Sequence[WorkerRow], schedule: ReadSchedule, hold_seconds: float, read_at: float, now: float
 ) -> list[tuple[int, Ping]]:
-    """Return each with its worker's handle. They must be sent at `now`."""
+    """Return those that were due at `read_at`, each with its worker's handle. They must be sent at `now`."""
     sequence, period_seconds = compute_ping_sequence(now), schedule.period_seconds
-    due_pings = _start_pings(workers, period_seconds, schedule.even_tick_at, schedule.needs_windows, hold_seconds, now)
+    due_pings = _start_pings(
+        workers, period_seconds, schedule.even_tick_at, schedule.needs_windows, hold_seconds, read_at, now
+    )
     return [
         (handle, Ping(sequence, hold_seconds, interval, SendWindow(period_seconds, delay, length) if length else None))
         for handle, interval, delay, length in due_pings
@@ -40,12 +42,13 @@ def _start_pings(
     even_tick_at: float,
     needs_windows: bool,
     hold_seconds: float,
+    read_at: float,
     now: float,
 ) -> list[tuple[int, float, float, float]]:
     """Return each due worker's handle, its idle report interval, and the result of `compute_window`."""
     pings = []
     for worker in workers:
-        if not worker.handle or now <= worker.next_ping_at or now < worker.next_read_at:
+        if not worker.handle or read_at <= worker.next_ping_at or read_at < worker.next_read_at:
             continue
         worker.next_ping_at, worker.ping_sequence = now + PING_INTERVAL_SECONDS, compute_ping_sequence(now)
         # A reserve worker is often idle when a storm needs it, so its silence must be noticed just as quickly.

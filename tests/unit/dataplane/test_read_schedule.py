@@ -38,7 +38,7 @@ def test_each_tick_postpones_the_other_half_of_the_workers_with_their_reviews_an
     assert all(worker.next_read_at < NOW + TICK_SECONDS for worker in workers)
     events = check_workers(ingress.workers.rows, ingress.jobs.rows, NOW, NOW)
     assert [worker.handle not in {handle for _, handle, _ in events} for worker in workers] == expected_flags
-    pings = dict(build_due_pings(ingress.workers.rows, ingress.read_schedule, 0.0, NOW))
+    pings = dict(build_due_pings(ingress.workers.rows, ingress.read_schedule, 0.0, NOW, NOW))
     assert [worker.handle not in pings for worker in workers] == expected_flags
 
 
@@ -73,8 +73,9 @@ def test_frames_of_a_send_window_arrive_around_the_tick_that_reads_the_worker(ro
     schedule.start_tick(7, NOW, TICK_SECONDS, NOW)
     read_time = NOW + TICK_SECONDS * (worker.next_read_at > NOW)
 
-    window = dict(build_due_pings(ingress.workers.rows, schedule, 0.0, read_time + 0.003))[worker.handle].send_window
+    pings = dict(build_due_pings(ingress.workers.rows, schedule, 0.0, read_time, read_time + 0.003))
 
+    window = pings[worker.handle].send_window
     first_arrival_time = read_time + 0.003 + window.delay_seconds + round_trip_seconds
     lead_seconds = (read_time - first_arrival_time) % window.period_seconds
     assert 0.015 < lead_seconds < window.duration_seconds < 0.04

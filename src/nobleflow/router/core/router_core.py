@@ -333,7 +333,6 @@ class RouterCore:
         tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
         self._detect_pause(now, is_timer=True)
         if not tick_seconds:
-            self._registry.send_pings(now)
             self._check_timeouts(self._pauses.checked_at)
             self._send_messages()
         elif now < self._pauses.checked_at + tick_seconds:
@@ -530,7 +529,7 @@ class RouterCore:
         if tick_seconds := self._ticks.tick_seconds:
             ingress = self._sessions.ingress
             ingress.read_schedule.start_tick(*self._ticks.find_running_tick(), tick_seconds, now)
-            self._registry.send_pings(now)
+            self._registry.send_pings(now, now)
             self._host.read_worker_sockets(ingress.workers.rows)
         self._registry.parse_reports()
         self._deliver_local_messages()

@@ -336,9 +336,10 @@ class WorkerRegistry:
 
     # Timers.
 
-    def send_pings(self, now: float) -> None:
+    def send_pings(self, read_at: float, now: float) -> None:
+        """Send those that were due at `read_at`. A process with a tick calls it before it reads its workers."""
         ingress, hold_seconds = self._context.ingress, self._context.token_hold_seconds
-        for handle, ping in build_due_pings(ingress.workers.rows, ingress.read_schedule, hold_seconds, now):
+        for handle, ping in build_due_pings(ingress.workers.rows, ingress.read_schedule, hold_seconds, read_at, now):
             ingress.workers.get_owner(handle).send_ping(ping)
 
     def check_timeouts(self, read_at: float, now: float) -> None:
@@ -346,6 +347,8 @@ class WorkerRegistry:
         self.parse_reports()
         self._context.penalties.crash_limiter.apply_announcements(now)
         workers, jobs = self._context.ingress.workers, self._context.ingress.jobs
+        if not self._context.ingress.read_interval_seconds:
+            self.send_pings(read_at, now)
         for kind, handle, value in check_workers(workers.rows, jobs.rows, read_at, now):
             session = workers.get_owner(handle)
             if kind == ReviewEvent.LATE:
