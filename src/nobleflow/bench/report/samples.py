@@ -182,8 +182,8 @@ def compute_added_latencies(arrivals: ArrivalTimes, jobs: list[JobRecord]) -> ND
             # A standby's early tokens wait for the fence by design, and the stall shows that wait.
             is_received = (job_offsets < len(emit_times)) & (job_times >= job.assigns[0].received_at)
             emit_times[job_offsets[is_received]] = job_times[is_received]
-    latencies = arrival_times - emit_times[offsets]
-    return np.maximum(latencies[~np.isnan(latencies)], 0)
+    latencies: NDArray[np.float64] = np.maximum(arrival_times - emit_times[offsets], 0)
+    return latencies[~np.isnan(latencies)]
 
 
 def _add_handoffs(samples: Samples, stream: StreamHistory, jobs: list[JobRecord], faults: FaultIndex) -> None:
