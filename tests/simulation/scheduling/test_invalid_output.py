@@ -237,10 +237,18 @@ def test_answer_that_begins_with_control_tokens_is_delivered_whole(
     assert client.token_ids == expected_ids and client.token_times[0] < text_written_at + 0.5
 
 
-def test_request_on_which_every_generator_fails_quarantines_no_worker():
-    cluster = SimulatedCluster().start(3)
+class FailBeforeFirstToken(RefuseJobs):
+    """An early token would disprove the other workers' failures."""
+
+    def filter_sent(self, worker, frame):
+        return [replace(frame, runs=[]) if isinstance(frame, Report) else frame]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_request_on_which_every_generator_fails_quarantines_no_worker(seed):
+    cluster = SimulatedCluster(seed=seed).start(3)
     for worker in cluster.workers:
-        worker.behavior = [RefuseJobs("failed", "Assign")]
+        worker.behavior = [FailBeforeFirstToken("failed", "Assign")]
     client = cluster.open_stream(answer_length=10)
 
     cluster.run_until(lambda: client.is_finished)
