@@ -29,8 +29,8 @@ class WorkerLink:
         self._unread_input = []
         self._is_spare = isinstance(listener, SpareConnection)
         self._is_agent_open = self._is_router_open = True
-        self._upstream = OrderedChannel(process.machine, worker.draw_delay)
-        self._downstream = OrderedChannel(worker.machine, worker.draw_delay)
+        self._upstream = OrderedChannel(process.machine, partial(worker.draw_delay, process.router))
+        self._downstream = OrderedChannel(worker.machine, partial(worker.draw_delay, process.router))
         if process.refuses_connections:
             self.reset()
         else:
@@ -156,6 +156,7 @@ class Worker(WorkerObserver):
         self.round_trip_seconds = round_trip_seconds
         self.router_urls = [router.url for router in cluster.routers]
         self.outage_until = 0.0
+        self.draw_loss_delay = lambda router: 0.0
         self.claim_results = []
         self.removed_jobs = []
         self.simulated_jobs = []
@@ -230,8 +231,8 @@ class Worker(WorkerObserver):
         self.link = WorkerLink(self, router.select_process(), listener)
         return self.link
 
-    def draw_delay(self):
-        held_seconds = max(0.0, self.outage_until - self.cluster.events.now)
+    def draw_delay(self, router):
+        held_seconds = max(0.0, self.outage_until - self.cluster.events.now) + self.draw_loss_delay(router)
         return held_seconds + self.round_trip_seconds / 2 + min(self.random.expovariate(300), MAX_JITTER_SECONDS)
 
     def handle_job_removed(self, job):

@@ -37,6 +37,8 @@ def summarize_runs(results):
         "handoffs": counts["handoffs"],
         "false_handoffs": counts["false_handoffs"],
         "unpaid_tokens": counts["unpaid_tokens"],
+        "quarantines": counts["quarantines"],
+        "jobs_on_unreliable_workers_percent": round(100 * counts["unreliable_jobs"] / counts["jobs"], 1),
         "flood_accepted": counts["flood_accepted"],
     }
     for name, values in sorted(samples.items()):
@@ -54,6 +56,7 @@ def main():
     parser.add_argument("--scale", type=float, default=1 / 24, help="default: four pools of 312 workers")
     parser.add_argument("--routers", type=int, default=4)
     parser.add_argument("--duration", type=float)
+    parser.add_argument("--lossy-machine", action="store_true", help="the first router's and its workers' link")
     parser.add_argument("--processes", type=int, help="default: one for each seed")
     parser.add_argument(
         "--set", action="append", default=[], metavar="NAME=JSON", help="a setting, or MODULE.CONSTANT of scheduling"

@@ -20,6 +20,7 @@ from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
 from nobleflow.protocol.streams import NewStream
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.lossy_machines import LossyMachine
 from tests.simulation.fleet.scenarios import build_scenario
 
 ONSET_SECONDS = 10
@@ -55,7 +56,8 @@ class FleetClient:
             service_tier="priority" if plan.is_priority else None,
         )
         self.requested_at = self._events.now
-        self._service = run.select_service()
+        self.router = run.cluster.random.choice(run.cluster.routers)
+        self._service = self.router.select_process().core.stream_service
         self._reader = self._service.create_stream(request, self)
 
     def get_phases_ms(self):
@@ -113,8 +115,8 @@ class FleetClient:
 
 
 class FleetRun:
-    def __init__(self, workload, config, *, scale, router_count):
-        self.workload = workload
+    def __init__(self, workload, config, *, scale, router_count, has_lossy_machine=False):
+        self.workload, self._lossy_router = workload, None
         cluster = self.cluster = SimulatedCluster(seed=workload.seed, router_count=router_count, config=config)
         cluster.ledger.apply_operation = lambda operation: apply_operation(cluster.ledger.state, operation)
         self.clients, self.clients_by_receipt = [], {}
@@ -131,6 +133,18 @@ class FleetRun:
         for worker, plan in zip(workers, schedule.workers, strict=True):
             for event in plan.fault_events:
                 cluster.events.schedule(event.start_time, self._start_fault, worker, event)
+        self.unreliable_workers = {w for w, plan in zip(workers, schedule.workers, strict=True) if _has_outages(plan)}
+        if has_lossy_machine:
+            cluster.events.schedule(workload.warmup_s - ONSET_SECONDS, self._start_packet_loss, workers, schedule)
+
+    def _start_packet_loss(self, workers, schedule):
+        """Half of the first router's workers leave it, as they do when it sheds load."""
+        routers, plans = self.cluster.routers, zip(workers, schedule.workers, strict=True)
+        local_workers = [worker for worker, plan in plans if not get_position_index(plan.position, len(routers))]
+        self._lossy_router, self.unreliable_workers = routers[0], set(local_workers)
+        LossyMachine(self.cluster, routers[0], local_workers)
+        for worker in local_workers[::2]:
+            worker.agent._link.move(self.cluster.random.choice(routers[1:]).url)
 
     def select_service(self):
         return self.cluster.random.choice(self.cluster.routers).select_process().core.stream_service
@@ -151,6 +165,9 @@ class FleetRun:
             if client.plan.flood_number:
                 counts["flood_accepted"] += client.receipt is not None
                 continue
+            if client.router is self._lossy_router:
+                samples["lossy_router"] += [client.stall_seconds] if client.requested_at >= self.measured_from else []
+                continue
             for name in client.fault_names - {"wifi", "warmup"}:
                 samples["priority_" * client.plan.is_priority + name.partition("-")[0]].append(client.stall_seconds)
             if "storm-onset" in client.fault_names:
@@ -170,6 +187,8 @@ class FleetRun:
                 seconds = (client.ended_at or self.cluster.events.now) - client.first_token_at
                 seconds *= client.plan.answer_token_count / client.token_count
                 samples["duration"].append(client.first_token_at - client.requested_at + seconds)
+        for process in self.cluster.list_processes():
+            counts["quarantines"] += process.core.histories.quarantine_counts.total()
         return dict(samples), counts
 
     def _collect_jobs(self, *, is_measured):
@@ -184,6 +203,9 @@ class FleetRun:
                 seconds, job = state.prefill_seconds + state.decode_seconds, state.job
                 self._worker_seconds.update(worker_seconds=seconds, discarded_seconds=0 if job.epoch else seconds)
                 self._counts["handoffs"] += job.epoch > 1
+                self._counts.update(
+                    jobs=job.epoch > 0, unreliable_jobs=job.epoch > 0 and worker in self.unreliable_workers
+                )
                 if job.epoch and (client := self.clients_by_receipt.get(job.receipt)):
                     client.writers.append((job.epoch, len(job.prefix_token_ids), worker.worker_id))
             for records in (worker.simulated_jobs, worker.removed_jobs, worker.claim_results):
@@ -244,6 +266,10 @@ class FleetRun:
                     client.dropped_worker_ids.add(worker.worker_id)
 
 
+def _has_outages(plan):
+    return any(isinstance(event.fault, WorkerOutage) for event in plan.fault_events)
+
+
 def run_seed(options, seed):
     logging.disable()
     gc.disable()
@@ -257,4 +283,5 @@ def run_seed(options, seed):
         else:
             settings[name] = json.loads(value)
     workload = replace(workload, seed=seed, duration_s=options.duration or workload.duration_s)
-    return FleetRun(workload, CoreConfig(**settings), scale=options.scale, router_count=options.routers).run_workload()
+    sizes = {"scale": options.scale, "router_count": options.routers}
+    return FleetRun(workload, CoreConfig(**settings), **sizes, has_lossy_machine=options.lossy_machine).run_workload()
