@@ -25,6 +25,10 @@ _REVIEW_INTERVAL_SECONDS = 0.25
 _STALLED_LINK_SECONDS = 1.0
 """Three losses in a row. A network that only loses some packets still carries new streams."""
 _RECENT_SECONDS = 3.0
+_LATE_SCORE_HALF_LIFE_SECONDS = 5.0
+_MIN_UNRELIABLE_SCORE = 2.5
+"""The score counts the reviews in which a peer's frames were late. See journal/lossy-machines.md."""
+_MAX_RECOVERED_SCORE = 1.0
 _CONGESTED_REVIEW_COUNT = 3
 """A pause or a healed partition delivers its late frames within one or two reviews."""
 
@@ -37,6 +41,7 @@ class _Link:
     received_at: float
     late_at: float = -inf
     stalled_at: float = -inf
+    late_score: float = 0.0
 
 
 class CongestionMonitor:
@@ -48,6 +53,8 @@ class CongestionMonitor:
         """When the last frame arrived that was late, for any reason."""
         self.frame_intervals: dict[ProcessId, float] = {}
         """The least seconds between two frames to each peer whose own frames are late."""
+        self.unreliable_ids: set[ProcessId] = set()
+        """The peers whose frames have lately been late several times."""
         self._links: dict[ProcessId, _Link] = {}
         self._reviewed_at = self._timer_late_at = -inf
         self._is_outage_shared = False
@@ -61,7 +68,10 @@ class CongestionMonitor:
 
     def has_recent_delay(self, now: float) -> bool:
         """A delay that is too short to raise `timeout_factor` can recur on each hop of a command and its answer."""
-        return now < max(self.delayed_at, self._timer_late_at) + DELAY_MEMORY_SECONDS
+        return now < self.delayed_at + DELAY_MEMORY_SECONDS or self.has_recent_timer_lag(now)
+
+    def has_recent_timer_lag(self, now: float) -> bool:
+        return now < self._timer_late_at + DELAY_MEMORY_SECONDS
 
     def record_timer_lag(self, lag_seconds: float, now: float) -> None:
         if lag_seconds > NORMAL_DELAY_SECONDS:
@@ -124,7 +134,17 @@ class CongestionMonitor:
             self._congested_review_count //= 2
         elif has_late_frame:
             self._congested_review_count += 1
+        self._score_links(0.5 ** (elapsed_seconds / _LATE_SCORE_HALF_LIFE_SECONDS))
         self._reviewed_at = now
+
+    def _score_links(self, decay: float) -> None:
+        for link in self._links.values():
+            link.late_score = decay * link.late_score + (link.late_at > self._reviewed_at)
+        self.unreliable_ids = {
+            key
+            for key, link in self._links.items()
+            if link.late_score > (_MAX_RECOVERED_SCORE if key in self.unreliable_ids else _MIN_UNRELIABLE_SCORE)
+        }
 
     def _are_most_routers_slow(self, now: float) -> bool:
         recent_ids = [key for key, link in self._links.items() if link.received_at > now - _RECENT_SECONDS]

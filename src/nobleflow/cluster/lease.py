@@ -99,7 +99,8 @@ class SourceLease:
         if leader_id is not None and leader_id != self.hinted_id:
             self.hinted_id, self._asked_ids, self._skips_left = leader_id, (leader_id,), 0
             wait_seconds = HINTED_ANSWER_SECONDS + outbox.leader_hints.get_extra_wait_seconds(leader_id, now)
-            self.next_send_at = now + self.search_slowdown * wait_seconds * outbox.timeout_factor
+            wait_seconds = min(wait_seconds * outbox.timeout_factor, MAX_SEARCH_INTERVAL_SECONDS)
+            self.next_send_at = now + self.search_slowdown * wait_seconds
         else:
             self._asked_ids, self._skips_left = outbox.find_segment_members(self.segment_id), _MAX_SKIPPED_SEARCHES
             self._schedule_search(outbox, now)

@@ -30,6 +30,7 @@ class Outbox:
         self.leader_hints = LeaderHints()
         self._congestion = congestion
         self.record_arrival = congestion.record_arrival
+        self.has_recent_timer_lag = congestion.has_recent_timer_lag
         self._batches: dict[ProcessId, list[Struct]] = {}
 
     @property

@@ -101,6 +101,8 @@ class Hello(Frame, tag="hello"):
     shared_context_tokens: Count = 0
     capabilities: Annotated[tuple[Name, ...], Meta(max_length=32)] = ()
     """Routers ignore those that are not in their CAPABILITIES."""
+    follows_timeout: bool = False
+    """Its previous connection fell silent, so its own network may be losing packets."""
 
 
 class Accepted(Frame, tag="accepted"):

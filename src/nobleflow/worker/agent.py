@@ -162,6 +162,7 @@ class WorkerAgent:
             capabilities=(*profile.capabilities, CONTEXT_CACHE) if self._cache_reporter else profile.capabilities,
             extra_sequence_count=profile.extra_sequence_count,
             shared_context_tokens=profile.shared_context_tokens,
+            follows_timeout=self._link.has_timed_out,
         )
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:

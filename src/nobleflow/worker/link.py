@@ -143,6 +143,8 @@ class RouterLink:
         self._connection_number = 0
         self._connected_at = 0.0
         self._handshake_seconds = 0.0
+        self.has_timed_out = False
+        """The current connection has fallen silent since the dialing began."""
         self.is_superseded = False
         """Hello was sent on a newer connection, whose router would not know a job accepted now."""
 
@@ -280,7 +282,7 @@ class RouterLink:
             return
         # A late timer means that this process was suspended, and the router's frames may be unread in the socket.
         if now - due_time < PING_INTERVAL_SECONDS:
-            channel.is_silent = True
+            channel.is_silent = self.has_timed_out = True
             self._start_dialing()
             self._listener.handle_disconnected(f"{channel.url}: no frame for {now - channel.received_at:.1f} s")
             self._schedule_silence_check(channel, ROUTER_TIMEOUT_SECONDS)
@@ -302,7 +304,7 @@ class RouterLink:
             self._schedule_dial()
 
     def _stop_dialing(self) -> None:
-        self._is_dialing = self._is_dial_due = False
+        self._is_dialing = self._is_dial_due = self.has_timed_out = False
         if self._dial_timer is not None:
             self._dial_timer.cancel()
             self._dial_timer = None

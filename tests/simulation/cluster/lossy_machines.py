@@ -1,4 +1,4 @@
-"""A machine that runs a router and some workers, and whose network link loses packets. See journal/lossy-machines.md."""
+"""A machine with a router and some workers, whose network link loses packets. See journal/lossy-machines.md."""
 
 from collections import defaultdict
 

@@ -295,7 +295,9 @@ class Handoff:
         is_own_job = (
             primary and not primary.refusal and (primary.registry_id, primary.worker_id) == (registry_id, worker_id)
         )
-        if epoch or not is_own_job:  # Otherwise it is a late duplicate from before the primary's assignment.
+        # Such a report may be a late duplicate, and its stop would end the worker's next job for this stream.
+        may_have_new_job = is_own_job or self._context.acquirer.awaits_offer(self._stream.receipt, registry_id)
+        if epoch or not may_have_new_job:
             self._context.outbox.send(registry_id, StopJob(self._stream.receipt, worker_id, epoch))
 
     # Events from this process.

@@ -1,11 +1,22 @@
 """Predicts how often each worker will fall silent and return, as on poor Wi-Fi. See journal/worker-gaps.md."""
 
 from collections.abc import Sequence
+from math import exp, sqrt
 
 GAP_MEMORY_SECONDS = 1800.0
 MIN_GAP_SECONDS = 0.05
 """A silence counts as a gap if it lasts this long after the worker's deadline."""
 _MIN_OBSERVED_SECONDS = 60.0
+_BURST_SECONDS = 20.0
+
+
+def compute_burst_rate(gap_times: Sequence[float], timed_out_at: float, now: float) -> float:
+    """Return the gaps per second of a link that has just begun to lose packets. A single gap may be chance.
+
+    A worker whose previous connection had `timed_out_at` brings no history from that router, so it counts as two.
+    """
+    score = sum(exp((time - now) / _BURST_SECONDS) for time in (*gap_times, timed_out_at, timed_out_at))
+    return max(0.0, score - 1) / _BURST_SECONDS
 
 
 def compute_rate_per_gap(gap_counts: Sequence[int], observed_seconds: float) -> float:
@@ -19,5 +30,6 @@ def compute_rate_per_gap(gap_counts: Sequence[int], observed_seconds: float) -> 
         return 0.0
     mean = total_count / worker_count
     variance = (sum(count * count for count in gap_counts) - total_count * mean) / (worker_count - 1)
-    credibility = 1 - mean / max(variance, mean)
+    chance_variance = mean * (1 + sqrt(2 / worker_count))  # One standard error above the mean.
+    credibility = 1 - chance_variance / max(variance, chance_variance)
     return credibility / min(max(observed_seconds, _MIN_OBSERVED_SECONDS), GAP_MEMORY_SECONDS)

@@ -44,14 +44,17 @@ Also times the delay of a standby's prefill, times the stall that its stream ris
 _LATE_SECONDS = 1.45
 _STANDBY_COST = 35.0
 """For each warm standby in an ordinary slot of the worker. Streams then gather on other workers."""
-_GAP_COST = 1500.0
+_GAP_COST = 8000.0
 """Times the worker's predicted gaps per second. Each stalls the stream, and a long one costs the worker its pay."""
-_MAX_GAP_COST = 20.0
+_MAX_GAP_COST = 300.0
 _RESERVE_COST = 100.0
 _LAST_SLOT_COST = 6.0
 """Times the share of requests that continue a known prompt, because a full worker may turn its cache hits away."""
 _QUICK_WORKER_SLOWNESS = 1.2
 """A pool that is too small for a reserve keeps the last slot of such workers for handoffs, as if a standby had it."""
+
+_HANDOFF_GAP_SECONDS = 15.0
+"""A handoff adds this times the worker's gaps per second to its predicted time. That is about an answer's duration."""
 
 # A standby minimizes the sum of these costs. Seconds are divided by the pool's `prefill_scale`.
 _EXPOSURE_COST = 9.0
@@ -63,6 +66,8 @@ _STANDBY_WORK_COST = 2.3
 """For each second of prefill."""
 _STANDBY_DELAY_COST = 1.6
 """For each second of prefill and each stream that it delays."""
+_STANDBY_GAP_COST = 500.0
+"""Times the worker's gaps per second. It is less than a stream's, because few standbys are promoted."""
 _PRIORITY_EXPOSURE_COST = 25.0
 _PRIORITY_RISK_SECONDS = 0.35
 """It is added to the risked stall, so that a priority stream's standby is ready early for a short context too."""
@@ -151,7 +156,10 @@ def build_replacement_costs(
     work = compute_prefill_work(token_count)
 
     def compute_cost(worker: WorkerView, _bound: float) -> float:
-        late_seconds = max(0.0, worker.predict_first_token_seconds(token_count, now) - target_seconds)
+        seconds = (
+            worker.predict_first_token_seconds(token_count, now) + _HANDOFF_GAP_SECONDS * worker.row.gaps_per_second
+        )
+        late_seconds = max(0.0, seconds - target_seconds)
         return late_seconds or -work * worker.row.seconds_per_work * (worker.row.free_slot_count > 0)
 
     return _bound_replacement_costs(*rows, work, float(reserved_token_count), target_seconds), compute_cost
@@ -167,6 +175,7 @@ def _bound_replacement_costs(
         if worker.free_slot_count or worker.extra_token_count >= reserved_token_count:
             prefill_seconds = work * worker.seconds_per_work
             late_seconds = worker.round_trip_seconds + prefill_seconds - target_seconds
+            late_seconds += _HANDOFF_GAP_SECONDS * worker.gaps_per_second
             costs[index] = late_seconds if late_seconds > 0 else -prefill_seconds * (worker.free_slot_count > 0)
     return costs
 
@@ -216,7 +225,7 @@ def _bound_standby_costs(
             continue
         prefill_seconds, stream_count = work * worker.seconds_per_work, worker.used_slot_count - worker.standby_count
         cost = _SHARE_COST * share_per_job * worker.recent_job_count + round_trip_cost * worker.round_trip_seconds
-        cost += stream_cost * stream_count
+        cost += stream_cost * stream_count + _STANDBY_GAP_COST * worker.gaps_per_second
         if not worker.has_free_standby_slot:
             cost += _STANDBY_SPEED_COST * median_seconds_per_work / worker.seconds_per_work
         cost += prefill_seconds / scale * (_STANDBY_WORK_COST + _STANDBY_DELAY_COST * stream_count)

@@ -29,6 +29,12 @@ _OFFER_TIMEOUT_SECONDS = 0.15
 _DENIAL_MEMORY_SECONDS = CYCLE_SECONDS
 """A pool that was full or did not answer gets no request of that priority until gossip can have a newer load."""
 _COMPARED_POOL_COUNT = 4
+_FRONT_COUNT = 8
+_REPEATS_PER_SECOND = 500
+"""Behind the first `_FRONT_COUNT` that fail, the waiting acquisitions share this rate. See journal/slot-searches.md."""
+_MIN_REVIEW_SECONDS = 0.02
+_SELECTIVE_POOL_COUNT = 8
+"""A round that declines slow slots asks only so many other pools, because all have such slots or none does."""
 _SELECTIVE_SECONDS = 6.0
 """Until its stream has stalled for this long, a handoff declines a slow slot in a busy pool.
 
@@ -56,6 +62,7 @@ class _Acquisition:
     """The pools that this round has asked, with None until they answer."""
     awaited_ids: set[ProcessId] = field(default_factory=set)
     next_wave_at: float = -inf
+    advanced_at: float = -inf
     holder_registry_id: ProcessId | None = None
     """Set while that pool is asked for the worker that has the context in its cache."""
 
@@ -69,7 +76,8 @@ class SlotAcquirer:
         self.acquisitions: dict[str, _Acquisition] = {}
         """By receipt."""
         self._skipped_until: dict[tuple[ProcessId, str, Priority], float] = {}
-        self._has_queued_acquisitions = False
+        self._queued_acquisitions: list[_Acquisition] = []
+        self._reviewed_at = -inf
 
     def start_acquisition(
         self,
@@ -94,7 +102,7 @@ class SlotAcquirer:
         if pool and policy.limits_admission and request.expects_success:
             pool.add_demand(request.receipt, now)
         if policy.retry_seconds is not None:
-            self._has_queued_acquisitions = True
+            self._queued_acquisitions.append(acquisition)
             self._outbox.request_flush()
         elif (process_id := self._find_holder_registry(request)) is not None:
             acquisition.holder_registry_id, acquisition.next_wave_at = process_id, now + _OFFER_TIMEOUT_SECONDS
@@ -144,20 +152,37 @@ class SlotAcquirer:
                 self._advance(acquisition, now)
         return True
 
+    def awaits_offer(self, receipt: str, registry_id: ProcessId) -> bool:
+        return (acquisition := self.acquisitions.get(receipt)) is not None and registry_id in acquisition.awaited_ids
+
     def advance_queued(self, now: float) -> None:
-        if self._has_queued_acquisitions:
-            self.check_timeouts(now, now)
+        """Those that already wait precede the new ones, unless many do and they have just been repeated."""
+        if queued := self._queued_acquisitions:
+            is_crowded = len(self.acquisitions) - len(queued) > _FRONT_COUNT
+            if is_crowded and now < self._reviewed_at + _MIN_REVIEW_SECONDS:
+                self._advance_due(queued, now, now)
+            else:
+                self.check_timeouts(now, now)
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every answer that arrived before `read_at` has been received."""
-        self._has_queued_acquisitions = False
-        for acquisition in sorted(self.acquisitions.values(), key=_rank_acquisition):
-            is_due = acquisition.policy.limits_admission or read_at >= acquisition.next_wave_at
-            if is_due and self.acquisitions.get(acquisition.request.receipt) is acquisition:
+        self._reviewed_at = now
+        self._advance_due(self.acquisitions.values(), read_at, now)
+
+    def _advance_due(self, acquisitions: Collection[_Acquisition], read_at: float, now: float) -> None:
+        self._queued_acquisitions, failure_count = [], 0
+        repeated_before = now - len(acquisitions) / _REPEATS_PER_SECOND
+        for acquisition in sorted(acquisitions, key=_rank_acquisition):
+            policy, receipt = acquisition.policy, acquisition.request.receipt
+            if failure_count >= _FRONT_COUNT and policy.retry_seconds and acquisition.advanced_at > repeated_before:
+                continue
+            is_due = policy.limits_admission or read_at >= acquisition.next_wave_at
+            if is_due and self.acquisitions.get(receipt) is acquisition:
                 self._advance(acquisition, now)
+                failure_count += receipt in self.acquisitions
 
     def _advance(self, acquisition: _Acquisition, now: float) -> None:
-        acquisition.holder_registry_id = None
+        acquisition.holder_registry_id, acquisition.advanced_at = None, now
         selective_until = max(acquisition.started_at + EXHAUSTION_SECONDS, acquisition.selective_until)
         if acquisition.request.is_stalling and now > selective_until:
             acquisition.request = replace(acquisition.request, avoids_contention=False)
@@ -207,7 +232,8 @@ class SlotAcquirer:
     def _select_wave(self, acquisition: _Acquisition, now: float) -> dict[ProcessId, PoolLoad]:
         """Return neighbors that advertise a slot, or else other pools that do, or else pools that may have one."""
         request, policy, asked_count = acquisition.request, acquisition.policy, len(acquisition.denials)
-        width = int(min(max(1, asked_count), policy.max_pool_count - asked_count))
+        max_pool_count = _SELECTIVE_POOL_COUNT if request.is_stalling and request.avoids_contention else inf
+        width = int(min(max(1, asked_count), min(policy.max_pool_count, max_pool_count) - asked_count))
         if width <= 0:
             return {}
         loads = self._directory.get_neighbor_loads(request.pool_key)
@@ -218,6 +244,7 @@ class SlotAcquirer:
             return wave
         peers = self._directory.list_peers_with_slots(request.pool_key)
         peers = [peer for peer in peers if self._may_ask(acquisition, peer.info.process_id, now)]
+        peers = self._directory.select_reliable_peers(peers) or peers
         # Reading a load costs far more than listing its peer.
         peers = self._random.sample(peers, min(len(peers), _COMPARED_POOL_COUNT * (width + 1)))
         distant_loads = read_loads(peers, request.pool_key)

@@ -1,6 +1,7 @@
 """Decides who gets a slot of this process's workers. It is the only authority on them, so none is promised twice."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 from math import inf
 from random import Random
 
@@ -24,6 +25,9 @@ UNREAD_JOB_TIMEOUT_SECONDS = 10.0
 """How long a job generates without a reader. Most readers return sooner, and their worker then keeps its pay."""
 _LONG_STALL_SECONDS = 2.5
 _BUSY_POOL_SLOT_COUNT = 48
+_MAX_COMPARED_VICTIM_COUNT = 16
+_MAX_UNMASKED_COUNT = 8
+"""More excluded workers are removed before a search, which would otherwise compute each one's cost."""
 _HIT_SLACK_SECONDS = 0.5
 """Unless a stream is stalled, a hit may be this much later than a miss, because it saves the fleet a prefill."""
 _REVIEW_SECONDS = 1.0
@@ -89,9 +93,7 @@ class SlotAllocator:
         cached_count *= worker is holder
         seconds = _predict_ready_seconds(worker, request, cached_count, now)
         if request.is_stalling and request.avoids_contention and pool.used_slot_count > _BUSY_POOL_SLOT_COUNT:
-            # A pool with many streams soon frees the slot of a typical worker.
-            median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
-            max_seconds = max(_LONG_STALL_SECONDS, 2 * median_seconds)
+            max_seconds = _compute_acceptable_stall(pool, request, now)
         if max_seconds is not None and seconds > max_seconds:
             return OfferSlot(request.receipt, request.priority, denial="unsuitable")
         session = self._sessions[worker.worker_id]
@@ -203,8 +205,7 @@ class SlotAllocator:
             or (request.priority is Priority.HANDOFF and config.predictive_handoff)
             or not pool.free_slot_count
         ):
-            burst_factor = 1.0 if request.is_priority else pool.compute_burst_factor(now)
-            target_seconds = min(config.handoff_target_seconds * burst_factor, max_seconds or inf)
+            target_seconds = min(pool.compute_handoff_target(now, is_priority=request.is_priority), max_seconds or inf)
             reserved_count = POLICIES[request.priority].uses_extra_sequences * request.max_context_token_count or inf
             costs = placement.build_replacement_costs(pool.get_rows(), token_count, reserved_count, target_seconds, now)
         elif config.interference_limit:
@@ -227,6 +228,14 @@ class SlotAllocator:
         if not has_capacity or worker.is_slow or not is_eligible(worker, request):
             return None, 0
         return worker, max(0, min(holder.token_count, request.context_token_count - 1))
+
+
+def _compute_acceptable_stall(pool: WorkerPool, request: RequestSlot, now: float) -> float:
+    """A pool with many streams soon frees the slot of a typical worker, and after a mass loss ends its backlog."""
+    median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
+    if (target_seconds := pool.compute_handoff_target(now, is_priority=False)) > _LONG_STALL_SECONDS:
+        return max(target_seconds, 1.4 * median_seconds)
+    return max(_LONG_STALL_SECONDS, 2 * median_seconds)
 
 
 def _prefers_holder(
@@ -264,21 +273,32 @@ def is_eligible(worker: WorkerState, request: RequestSlot) -> bool:
 
 
 def _find_cheapest(workers: Sequence[WorkerState], costs: placement.Costs, request: RequestSlot) -> WorkerState | None:
-    """Best-first search by the lower bounds. A slow worker is chosen only if no other is eligible."""
+    """Best-first search by the lower bounds. A slow worker is chosen only if no other is eligible.
+
+    So is one on probation, except for a new stream, which its next failure would delay but not stall.
+    """
     bounds, compute_cost = costs
+    if len(request.excluded_worker_ids) > _MAX_UNMASKED_COUNT:
+        excluded_ids = set(request.excluded_worker_ids)
+        bounds[[worker.worker_id in excluded_ids for worker in workers]] = inf
     best_worker, best_rank = None, (True, inf)
     while (bound := bounds.item(index := int(bounds.argmin()))) < inf and (False, bound) < best_rank:
         worker, bounds[index] = workers[index], inf
-        if (rank := (worker.is_slow, compute_cost(worker, bound))) < best_rank and is_eligible(worker, request):
+        is_avoided = worker.is_slow or (worker.history.is_on_probation and request.priority is not Priority.ADMISSION)
+        if (rank := (is_avoided, compute_cost(worker, bound))) < best_rank and is_eligible(worker, request):
             best_worker, best_rank = worker, rank
     return best_worker
 
 
 def _select_victim(jobs: Mapping[Job, WorkerState], request: RequestSlot, now: float) -> _Slot | None:
-    """Return the slot that would give the request its first token earliest."""
-    slots = [(worker, job) for job, worker in jobs.items() if not worker.uses_extra_sequence]
-    slots = [slot for slot in slots if is_eligible(slot[0], request)]
-    return min(slots, key=lambda slot: _predict_seconds(slot, request, now), default=None)
+    """Return the slot on one of the fastest workers that would give the request its first token earliest."""
+    victims = sorted(jobs.items(), key=lambda item: item[1].row.seconds_per_work)
+    slots = (
+        (worker, job) for job, worker in victims if not worker.uses_extra_sequence and is_eligible(worker, request)
+    )
+    return min(
+        islice(slots, _MAX_COMPARED_VICTIM_COUNT), key=lambda slot: _predict_seconds(slot, request, now), default=None
+    )
 
 
 def _find_first_prefill(pool: WorkerPool, request: RequestSlot, slot: _Slot | Denial, now: float) -> _Slot | None:

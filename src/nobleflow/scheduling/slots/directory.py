@@ -47,7 +47,12 @@ class PoolDirectory:
         return loads
 
     def get_neighbor_loads(self, pool_key: str) -> dict[ProcessId, PoolLoad]:
-        return read_loads(self._membership.list_neighbors(), pool_key)
+        """Leave out the neighbors whose frames are often late, because they would relay a job's tokens as late."""
+        return read_loads(self.select_reliable_peers(self._membership.list_neighbors()), pool_key)
+
+    def select_reliable_peers(self, peers: Sequence[Peer]) -> Sequence[Peer]:
+        unreliable_ids = self._membership.congestion.unreliable_ids
+        return [peer for peer in peers if peer.info.process_id not in unreliable_ids] if unreliable_ids else peers
 
     def list_peers_with_slots(self, pool_key: str) -> Sequence[Peer]:
         return self._membership.list_peers_with_slots(pool_key)

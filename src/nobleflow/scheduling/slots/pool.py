@@ -19,7 +19,7 @@ from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Denial, Priority, RequestSlot
-from nobleflow.scheduling.policy.gaps import compute_rate_per_gap
+from nobleflow.scheduling.policy.gaps import compute_burst_rate, compute_rate_per_gap
 from nobleflow.scheduling.policy.load_sharing import compute_exported_shares
 from nobleflow.scheduling.policy.losses import LossMonitor
 from nobleflow.scheduling.policy.priorities import POLICIES
@@ -302,6 +302,13 @@ class WorkerPool:
     def compute_burst_factor(self, now: float) -> float:
         return self._losses.compute_burst_factor(len(self.workers), now)
 
+    def compute_handoff_target(self, now: float, *, is_priority: bool) -> float:
+        """Return the seconds that a handoff may take so that a faster worker stays free for a longer context."""
+        if is_priority:
+            return self._config.handoff_target_seconds
+        backlog_seconds = self._losses.predict_backlog_seconds(len(self.workers), self.unavailable_worker_count, now)
+        return max(self._config.handoff_target_seconds * self.compute_burst_factor(now), backlog_seconds)
+
     def get_load(self, now: float) -> PoolLoad:
         return PoolLoad(
             len(self.workers),
@@ -359,11 +366,13 @@ class WorkerPool:
         self.min_standby_tokens = self._count_min_standby_tokens()
 
     def predict_gap_rates(self, now: float) -> None:
-        workers = [worker for worker in self.workers if worker.history.gap_times]
+        workers = [worker for worker in self.workers if worker.history.gap_times or worker.timed_out_at > -inf]
         counts = [worker.history.count_recent_gaps(now) for worker in workers]
         rate = compute_rate_per_gap(counts + [0] * (len(self.workers) - len(workers)), now - self._first_join_at)
         for worker, count in zip(workers, counts, strict=True):
-            worker.set_gap_rate(rate * count)
+            worker.set_gap_rate(
+                max(rate * count, compute_burst_rate(worker.history.gap_times, worker.timed_out_at, now))
+            )
 
     def rank_workers(self) -> None:
         """Take the snapshot, and choose the reserve and the step time that counts as slow."""

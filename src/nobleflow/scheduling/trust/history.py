@@ -53,6 +53,11 @@ class WorkerHistory:
     searches: dict[str, tuple[float, float]] = field(default_factory=dict)
     """By receipt, the first and the last time at which a job's search for its leader called for a move."""
 
+    @property
+    def is_on_probation(self) -> bool:
+        """It has not yet completed an answer for each of its quarantines. A hung worker looks healthy while idle."""
+        return self.doubling_count > 0
+
     def record_job(self, *, is_standby: bool) -> None:
         self.recent_job_count += 1
         self.granted_standby_count += is_standby

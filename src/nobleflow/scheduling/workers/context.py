@@ -41,6 +41,10 @@ class SessionContext:
     # The stream layer is built on top of the pools, and sets this afterwards.
     answer_claim: Callable[[str, Claim, Callable[[ClaimResult], None]], None] = field(init=False)
 
+    def may_cause_gaps(self, now: float) -> bool:
+        """A late peer delays no worker's reports, and the workers of its machine must not be excused by it."""
+        return self.outbox.has_recent_timer_lag(now) or self.health.is_suspect(now)
+
     def may_cause_timeouts(self, now: float) -> bool:
         """Return whether this process or its network is slow enough to make correct workers time out."""
         return self.outbox.has_recent_delay(now) or self.outbox.timeout_factor > 2 or self.health.is_suspect(now)

@@ -51,7 +51,7 @@ class FailureDetector:
         """Revise the deadlines after `IngressEvent.REPORTED`."""
         worker, row = self._worker, self._worker.row
         is_false_alarm = row.is_silent or (worker.is_overdue and has_stepped)
-        if row.is_silent and now - worker.suspected_at > MIN_GAP_SECONDS and not self._context.may_cause_timeouts(now):
+        if row.is_silent and now - worker.suspected_at > MIN_GAP_SECONDS and not self._context.may_cause_gaps(now):
             worker.history.record_gap(now)
         row.is_silent = False
         row.is_watched = worker.is_overdue = worker.is_overdue and not has_stepped

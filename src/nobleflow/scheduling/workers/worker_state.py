@@ -10,6 +10,7 @@ from nobleflow.dataplane.tables import INDEX_MASK, RowField
 from nobleflow.protocol.generation import CAPABILITIES, compute_prefill_work
 from nobleflow.protocol.worker import MAX_JOBS, Hello
 from nobleflow.scheduling.messages import Condition
+from nobleflow.scheduling.policy.gaps import compute_burst_rate
 from nobleflow.scheduling.trust.history import WorkerHistory
 from nobleflow.scheduling.workers.estimates import MAX_SLOW_STEP_SECONDS, WorkerEstimates
 from nobleflow.scheduling.workers.job import Job
@@ -41,6 +42,8 @@ class WorkerState:
         """Of its credential."""
         self.capabilities = [name for name in CAPABILITIES if name in hello.capabilities]
         self.connected_at = now
+        self.timed_out_at = now if hello.follows_timeout else -inf
+        row.gaps_per_second = compute_burst_rate(history.gap_times, self.timed_out_at, now)
         self.connection_number = hello.connection_number
         self._declared_slot_counts = hello.slot_count, hello.standby_slot_count
         self._extra_sequence_count, self._shared_token_count = hello.extra_sequence_count, hello.shared_context_tokens
