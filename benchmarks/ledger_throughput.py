@@ -4,7 +4,8 @@
 
 Arrivals are open-loop, and latency counts from the scheduled time. Every reservation carries a new idempotency key
 and is settled 10 to 20 s later. The run ends with an audit. DIRECTORY keeps the preloaded database for later runs.
-With --log, the ledger switches to the log first. Each standby has its own service, as a replicated node does.
+With --log, the ledger switches to the log first, and each receipt has a price, a user and a diagnosis.
+Each standby has its own service, as a replicated node does.
 """
 
 import argparse
@@ -41,6 +42,7 @@ from nobleflow.network.event_loop import configure_server_process, run_event_loo
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
 from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.protocol.diagnosis import StoredDiagnosis, encode_diagnosis
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import (
     Audit,
@@ -52,6 +54,7 @@ from nobleflow.protocol.ledger import (
     Reserve,
     Settle,
 )
+from nobleflow.protocol.prices import StreamPrice
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 
 HOT_WALLET_SHARE = 0.2
@@ -93,6 +96,8 @@ class Step:
     start_time: float
     measured_seconds: float
     starts_checkpoint: bool
+    has_prices: bool
+    load_cores: list[int] | None
 
 
 @dataclass
@@ -109,8 +114,12 @@ async def offer_load(step: Step) -> StepResult:
     result = StepResult(array("f"))
     window_start = step.start_time + WARM_UP_SECONDS
     window_end = window_start + step.measured_seconds
-    due_settlements: list[tuple[float, str, str, int]] = []
+    due_settlements: list[tuple[float, str, str, int, int]] = []
     open_count = 0
+    diagnoses = [
+        encode_diagnosis(StoredDiagnosis(*map(random.randrange, (4000, 5, 1, 100, 100, 3000, 20_000))))
+        for _ in range(100_000)
+    ]
 
     def record_latency(scheduled_time: float) -> None:
         now = time.monotonic()
@@ -122,13 +131,14 @@ async def offer_load(step: Step) -> StepResult:
         assert answer.status == "reserved", answer
         record_latency(scheduled_time)
         due_time = time.monotonic() + random.uniform(MIN_STREAM_SECONDS, MAX_STREAM_SECONDS)
-        heapq.heappush(due_settlements, (due_time, reserve.receipt, reserve.wallet_id, client_index))
+        charge = (reserve.price or StreamPrice()).compute_charge(CHARGED_TOKENS)
+        heapq.heappush(due_settlements, (due_time, reserve.receipt, reserve.wallet_id, client_index, charge))
 
-    def handle_settle(scheduled_time, answer) -> None:
+    def handle_settle(scheduled_time, charge, answer) -> None:
         nonlocal open_count
         assert answer.status == "settled", answer
         record_latency(scheduled_time)
-        result.charged += CHARGED_TOKENS
+        result.charged += charge
         open_count -= 1
 
     async with contextlib.AsyncExitStack() as stack:
@@ -149,21 +159,28 @@ async def offer_load(step: Step) -> StepResult:
                 receipt = build_receipt(segment_id, next(stream_indexes), wallet_id)
                 reserve = Reserve(receipt, wallet_id, KEY_ID, MAX_TOKENS, False, receipt, random.randbytes(16), False)
                 reserve.model, reserve.created_at = MODEL, int(time.time())
+                if step.has_prices:
+                    reserve.prompt_token_count = random.randrange(4000)
+                    reserve.price = StreamPrice(2, reserve.prompt_token_count // 10, 70)
+                    reserve.user = f"user-{random.randrange(10**6)}"
                 clients[client_index].reserve(reserve, partial(handle_reserve, arrival_time, reserve, client_index))
                 arrival_time += random.expovariate(step.operations_per_second / 2)
                 open_count += 1
             while due_settlements and due_settlements[0][0] <= now:
-                due_time, receipt, wallet_id, client_index = heapq.heappop(due_settlements)
+                due_time, receipt, wallet_id, client_index, charge = heapq.heappop(due_settlements)
                 worker_id = f"worker-{random.randrange(WORKER_COUNT)}"
                 settle = Settle(receipt, CHARGED_TOKENS, worker_id, CHARGED_TOKENS, wallet_id, "stop")
                 if random.random() < HANDOFF_SHARE:
                     settle.replaced_worker_ids = (f"worker-{random.randrange(WORKER_COUNT)}",)
-                clients[client_index].settle(settle, partial(handle_settle, due_time))
+                settle.diagnosis = random.choice(diagnoses)
+                clients[client_index].settle(settle, partial(handle_settle, due_time, charge))
             await asyncio.sleep(0.002)
     return result
 
 
 def run_load_process(step: Step) -> StepResult:
+    if step.load_cores:
+        os.sched_setaffinity(0, step.load_cores)
     configure_server_process()
     return run_event_loop(offer_load(step))
 
@@ -323,7 +340,7 @@ async def print_disk_usage(dsn: str, receipt_count: int) -> None:
 
 async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     directory = arguments.directory.resolve()
-    ports = stack.enter_context(contextlib.closing(PortAllocator()))
+    ports = stack.enter_context(contextlib.closing(PortAllocator(arguments.base_port)))
     dsn = stack.enter_context(
         run_standalone_postgres(directory / "primary", ports.allocate_ports(1), PRIMARY_PARAMETERS)
     )
@@ -373,6 +390,8 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
                 time.monotonic() + 3,
                 arguments.seconds,
                 arguments.checkpoint,
+                arguments.log,
+                arguments.load_cores,
             )
             end_measurement: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
             if arguments.failover and index == len(arguments.rates):
@@ -398,6 +417,8 @@ def main() -> None:
     parser.add_argument("--rates", type=int, nargs="+", default=[16_000], help="operations per second")
     parser.add_argument("--seconds", type=float, default=30, help="the measured time at each rate")
     parser.add_argument("--clients", type=int, default=64)
+    parser.add_argument("--load-cores", type=int, nargs="+", help="for the clients; by default, those of the servers")
+    parser.add_argument("--base-port", type=int, help="the first port; by default, free ones are selected")
     parser.add_argument("--wallets", type=int, default=1_000_000)
     parser.add_argument("--receipts", type=int, default=20_000_000)
     parser.add_argument("--standbys", type=int, default=0, help="synchronous standbys")

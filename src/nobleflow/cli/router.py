@@ -48,10 +48,11 @@ def start_router(config: Path | None, **options: list[str] | str | bool | None) 
 
 @app.command("compile")
 def compile_data_plane() -> None:
-    """Compile the routers' data plane into $XDG_CACHE_HOME/nobleflow, so that their first start does not have to."""
+    """Compile the routers' and the ledger's loops into $XDG_CACHE_HOME/nobleflow, so that no start has to."""
     from nobleflow.dataplane.kernels.cache import write_errors
 
     importlib.import_module("nobleflow.router.runtime.process")
+    importlib.import_module("nobleflow.ledger.log.row_kernels")
     if write_errors:
         raise ConfigError(f"set XDG_CACHE_HOME to a directory in which compiled code can be cached: {write_errors[0]}")
 

@@ -83,6 +83,11 @@ def decode_receipt(receipt: str) -> bytes:
     """Return the 35 bytes of `receipt`, or raise ValueError."""
     if not _RECEIPT_PATTERN.fullmatch(receipt):
         raise ValueError(f"receipt={receipt[:80]!r} must be 'nf_' and 56 characters from 0-9 and a-v")
+    return decode_valid_receipt(receipt)
+
+
+def decode_valid_receipt(receipt: str) -> bytes:
+    """As `decode_receipt`, for a caller that has already checked the format."""
     return int(receipt[len(_RECEIPT_PREFIX) :], 32).to_bytes(_STREAM_KEY_BYTES + _WALLET_TAG_BYTES)
 
 

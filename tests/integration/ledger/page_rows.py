@@ -2,6 +2,7 @@
 
 import sqlite3
 from contextlib import closing
+from operator import itemgetter
 
 from msgspec import convert
 from msgspec.structs import astuple
@@ -34,8 +35,9 @@ async def change_page_rows(log: LogStorage, sql: str) -> None:
                 puts.append((*row[:2], layout.encode_row(convert(row[2:], row_type, strict=False))))
 
     def store_rows(transaction):
-        yield from transaction.read_values([put[:2] for put in puts])
-        transaction.batch.puts += puts
+        locations = layout.Locations([*map(itemgetter(0), puts)], [*map(itemgetter(1), puts)])
+        yield from transaction.read_values(locations)
+        transaction.batch.puts.add_rows(locations, map(itemgetter(2), puts))
         transaction.batch.cleared_names += names.difference(name for name, _, _ in puts)
 
     await log.run_steps(store_rows)

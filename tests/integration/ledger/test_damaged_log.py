@@ -17,7 +17,7 @@ from tests.integration.ledger.damaged_server import PAGE_BYTES, Server
 from tests.integration.ledger.support import build_reserve
 
 CORRUPT_PAGE = b"\xa5" * PAGE_BYTES
-ALICE_PAGE_NAME = layout.locate_wallet("alice")[0]
+ALICE_PAGE_NAME = layout.locate_wallets(["alice"]).names[0]
 
 
 @pytest.fixture
@@ -126,7 +126,7 @@ async def test_stale_page_brings_no_deleted_receipt_back(server, tmp_path):
 
     reserve = build_reserve(age_seconds=7200)
     await run_steps(server.database, reserve, Settle(reserve.receipt, 5, "worker", 2), *build_deposits(10))
-    page_name = layout.locate_receipt(decode_receipt(reserve.receipt))[0]
+    page_name = layout.locate_receipts([decode_receipt(reserve.receipt)]).names[0]
     stale_pages = (path := await server.get_file(await find_table(server.database, "pages", page_name))).read_bytes()
     with contextlib.closing(server.database.create_storage()) as storage:
         await storage.open()

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from nobleflow.ledger.client import LedgerError
-from nobleflow.ledger.log.layout import locate_receipt
+from nobleflow.ledger.log.layout import locate_receipts
 from nobleflow.ledger.rules import collect_keys
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, get_segment_time, parse_receipt
 from nobleflow.protocol.ledger import (
@@ -180,7 +180,7 @@ async def test_closed_key_names_its_stream_to_reports_only_and_outlasts_a_withdr
 
 def test_closed_keys_of_one_second_share_a_page_of_the_log():
     keys = collect_keys(CloseIdempotencyKey(f"wallet-{index % 7}", f"key-{index}", 1000) for index in range(500))
-    assert (len(keys.receipts), len({locate_receipt(receipt)[0] for receipt in keys.receipts})) == (500, 1)
+    assert (len(keys.receipts), len(set(locate_receipts(keys.receipts).names))) == (500, 1)
 
 
 async def test_closed_keys_of_one_second_stay_distinct(ledger, monkeypatch):

@@ -236,14 +236,14 @@ async def test_audit_finds_a_charge_that_differs_from_its_price_and_a_wrong_key_
     reserve = build_reserve(price=StreamPrice(2))
     limits = protocol.SetKeyLimits("alice", "key", KeyLimits(budget=99))
     await service.commit(limits, reserve, protocol.Settle(reserve.receipt, 5, None, 0))
-    locations = [layout.locate_receipt(decode_receipt(reserve.receipt)), layout.locate_api_key("alice", "key")]
 
     def change_rows(transaction):
-        record, key = yield from transaction.read_values(locations)
-        rows = replace(layout.decode_record(record), token_count=4), replace(layout.decode_api_key(key), charged=9)
-        transaction.batch.puts += [
-            (*location, layout.encode_row(row)) for location, row in zip(locations, rows, strict=True)
-        ]
+        for locations, decode, changes in (
+            (layout.locate_receipts([decode_receipt(reserve.receipt)]), layout.decode_record, {"token_count": 4}),
+            (layout.locate_api_keys([("alice", "key")]), layout.decode_api_key, {"charged": 9}),
+        ):
+            (value,) = yield from transaction.read_values(locations)
+            transaction.batch.puts.add_rows(locations, [layout.encode_row(replace(decode(value), **changes))])
 
     await service.storage.run_steps(change_rows)
 

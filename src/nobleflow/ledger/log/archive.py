@@ -48,12 +48,13 @@ def _clear_pages(names: Sequence[bytes], transaction: LogTransaction) -> Steps[N
     for name, key in transaction.state.keys.items():
         key.archived_charge += key_charges[name]
     transaction.store_api_keys(transaction.state.keys.values())
-    values = yield from transaction.read_values(list(map(layout.locate_wallet, +charges)))
+    values = yield from transaction.read_values(layout.locate_wallets(+charges))
     wallets = [layout.decode_wallet(value or b"") for value in values]
     for wallet in wallets:
         wallet.archived_charge += charges[wallet.wallet_id]
     transaction.store_wallets(wallets)
-    for worker_id, location, row in (yield from transaction.load_earnings(+payments)):
+    earnings = yield from transaction.load_earnings(+payments)
+    for worker_id, row in earnings.items():
         row.archived_payment += payments[worker_id]
-        transaction.batch.puts.append((*location, layout.encode_row(row)))
+    transaction.store_earnings(earnings)
     transaction.batch.cleared_names += names

@@ -7,20 +7,21 @@ and each batch also stores the pages that have waited longest. So the log stays 
 import hashlib
 import time
 from collections import OrderedDict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, compress, filterfalse
 from typing import NamedTuple
 
 import msgspec
 import zstandard
 
+from nobleflow.ledger.log.layout import Locations
 from nobleflow.ledger.state import LogChanges, LogHead, LogKeys, LogRows, StateKeys, Steps
 from nobleflow.ledger.storage.interface import StorageUnavailableError
 
 MIN_LOG_BYTES = 16 << 20
 """No page is stored while the log is shorter. Its replay takes under a second."""
-FLUSH_RATIO = 2.5
+FLUSH_RATIO = 1.5
 """Bytes of pages for each byte of the log. A higher one shortens the log and a cold start, and costs CPU time."""
 PAGE_COST_BYTES, BATCH_COST_BYTES = 8192, 1024
 """The fixed costs of storing a page, and of replaying a batch."""
@@ -32,8 +33,19 @@ LOAD_PAGE_COUNT = 256
 _PAGE_COST_ROWS = 4
 
 Rows = dict[bytes, bytes]
-RowChange = tuple[bytes, bytes, bytes]
-"""The name of a page, a key and a value."""
+
+
+class RowChanges(msgspec.Struct, array_like=True):
+    """The page name, the key and the value of each row."""
+
+    names: list[bytes] = []
+    keys: list[bytes] = []
+    values: list[bytes] = []
+
+    def add_rows(self, locations: Locations, values: Iterable[bytes]) -> None:
+        self.names += locations.names
+        self.keys += locations.keys
+        self.values += values
 
 
 class Batch(msgspec.Struct, array_like=True):
@@ -46,8 +58,8 @@ class Batch(msgspec.Struct, array_like=True):
     """Pages that were stored with this batch, as they were before it."""
     cleared_names: list[bytes] = []
     """Pages that were stored without rows."""
-    puts: list[RowChange] = []
-    appends: list[RowChange] = []
+    puts: RowChanges = msgspec.field(default_factory=RowChanges)
+    appends: RowChanges = msgspec.field(default_factory=RowChanges)
 
 
 class PreparedBatch(NamedTuple):
@@ -59,7 +71,6 @@ class PreparedBatch(NamedTuple):
 
 @dataclass(slots=True)
 class _Page:
-    rows: Rows
     stored_sequence: int
     """The rows came from the database with the changes up to this batch, which a replay may not have reached yet."""
     dirty_sequence: int = 0
@@ -94,7 +105,10 @@ class PageCache:
         self.discard_pages()
 
     def discard_pages(self) -> None:
+        from nobleflow.ledger.log.row_store import RowStore  # Only a service pays the half second for Numba.
+
         self.discard_count += 1
+        self._rows = RowStore()
         self.head = LogHead()
         self.pages: dict[bytes, _Page] = {}
         self._dirty_pages: OrderedDict[bytes, _Page] = OrderedDict()
@@ -113,6 +127,17 @@ class PageCache:
     def list_dirty_names(self, low: bytes, high: bytes) -> list[bytes]:
         return [name for name in self._dirty_pages if low <= name < high]
 
+    def encode_page(self, name: bytes) -> bytes | bytearray:
+        """Return the content of a loaded page, for `decode_page`."""
+        return self._rows.encode_page(name)
+
+    def read_values(self, locations: Locations) -> Steps[list[bytes | None]]:
+        try:
+            return self._rows.read_values(*locations) if locations.names else []
+        except KeyError:
+            yield from self.load_pages(locations.names)
+            return self._rows.read_values(*locations)
+
     def load_pages(self, names: Iterable[bytes]) -> Steps[None]:
         missing_names = list(set(names).difference(self.pages))
         for index in range(0, len(missing_names), LOAD_PAGE_COUNT):
@@ -120,7 +145,8 @@ class PageCache:
             stored_pages = (yield from load_log_rows(LogKeys(page_names=chunk))).pages
             for name in chunk:
                 sequence, payload = stored_pages.get(name, (0, b""))
-                self.pages[name] = _Page(decode_page(payload), sequence)
+                self._rows.load_page(name, decompress_page(payload))
+                self.pages[name] = _Page(sequence)
                 self._max_stored_sequence = max(self._max_stored_sequence, sequence)
                 self._mark_clean(name)
 
@@ -153,14 +179,14 @@ class PageCache:
                 batch.first_sequence = page.dirty_sequence
                 break
             if name not in batch.cleared_names:
-                content = _encode(page.rows)
+                content = self._rows.encode_page(name)
                 credit -= len(content) + PAGE_COST_BYTES
                 pages.append((name, self.head.sequence, _compress(content)))
                 batch.flushed_names.append(name)
-        payload = _compress(content := _encode(batch))
+        payload = _compress(batch_content := _encode(batch))
         row = sequence, hashlib.sha256(payload).digest(), payload
         changes = LogChanges(row, pages, batch.first_sequence - SPARE_BATCH_COUNT)
-        return PreparedBatch(batch, changes, len(content), credit)
+        return PreparedBatch(batch, changes, len(batch_content), credit)
 
     def commit_batch(self, prepared: PreparedBatch) -> None:
         self._new_page_count = 0
@@ -180,7 +206,8 @@ class PageCache:
     def _replay_batches(self, rows: LogRows, first_sequence: int, *, is_empty: bool) -> Steps[bool]:
         """Return False if the batches do not continue the chain."""
         batches = [(LogHead(*row[:2]), *_read_batch(*row)) for row in rows.batches]
-        yield from self.load_pages(name for _, batch, _ in batches for name in _list_changed_names(batch))
+        changes = [item for _, batch, _ in batches for item in (batch.puts, batch.appends)]
+        yield from self.load_pages(chain.from_iterable(item.names for item in changes))
         for sequence, (head, batch, byte_count) in enumerate(batches, first_sequence):
             is_start = is_empty and sequence == first_sequence
             if head.sequence != sequence or not (is_start or batch.previous_digest == self.head.digest):
@@ -202,27 +229,29 @@ class PageCache:
             if name in pages:
                 self._remove_page(name)
         for undo_log in self.undo_logs:
-            for name, key, _ in batch.puts:
-                if name.startswith(undo_log.prefixes):
-                    undo_log.is_complete &= pages[name].stored_sequence < sequence
-                    undo_log.values.setdefault(name, {}).setdefault(key, pages[name].rows.get(key))
-        for name, key, value in batch.puts:
-            page = pages[name]
-            if page.dirty_sequence or self._mark_dirty(name, sequence):
-                page.rows[key] = value
-        for name, key, value in batch.appends:
-            page = pages[name]
-            if page.dirty_sequence or self._mark_dirty(name, sequence):
-                page.rows[key] = page.rows.get(key, b"") + value
+            self._record_old_values(undo_log, batch.puts, sequence)
+        for changes, is_append in (batch.puts, False), (batch.appends, True):
+            columns: Sequence[list[bytes]] = changes.names, changes.keys, changes.values
+            clean_names = dict.fromkeys(filterfalse(self._dirty_pages.__contains__, changes.names))
+            if later_names := {name for name in clean_names if not self._mark_dirty(name, sequence)}:
+                selectors = [name not in later_names for name in changes.names]
+                columns = [list(compress(column, selectors)) for column in columns]
+            self._rows.write_rows(*columns, is_append=is_append)
         self.head = head
         self._log_bytes += byte_count + BATCH_COST_BYTES
+
+    def _record_old_values(self, undo_log: UndoLog, puts: RowChanges, sequence: int) -> None:
+        for name, key, value in zip(puts.names, puts.keys, self._rows.read_values(puts.names, puts.keys), strict=True):
+            if name.startswith(undo_log.prefixes):
+                undo_log.is_complete &= self.pages[name].stored_sequence < sequence
+                undo_log.values.setdefault(name, {}).setdefault(key, value)
 
     def _mark_dirty(self, name: bytes, sequence: int) -> bool:
         """Return False if the page already has the changes of that batch."""
         page = self.pages[name]
         if page.stored_sequence >= sequence:
             return False
-        if not page.rows:
+        if not self._rows.count_rows(name):
             # A new page earns the fixed cost of storing it, or a stream of small pages would lengthen the log for ever.
             self._new_page_count += 1
         self._unmark_clean(name)
@@ -232,16 +261,17 @@ class PageCache:
 
     def _mark_clean(self, name: bytes) -> None:
         self._clean_times[name] = time.monotonic()
-        self._clean_row_count += len(self.pages[name].rows) + _PAGE_COST_ROWS
+        self._clean_row_count += self._rows.count_rows(name) + _PAGE_COST_ROWS
 
     def _unmark_clean(self, name: bytes) -> None:
         del self._clean_times[name]
-        self._clean_row_count -= len(self.pages[name].rows) + _PAGE_COST_ROWS
+        self._clean_row_count -= self._rows.count_rows(name) + _PAGE_COST_ROWS
 
     def _remove_page(self, name: bytes) -> None:
         if not self._dirty_pages.pop(name, None):
             self._unmark_clean(name)
         del self.pages[name]
+        self._rows.remove_page(name)
 
     def _invalidate_undo_logs(self) -> None:
         for undo_log in self.undo_logs:
@@ -254,8 +284,12 @@ def load_log_rows(keys: LogKeys) -> Steps[LogRows]:
     return rows
 
 
-def decode_page(payload: bytes) -> Rows:
-    return _decode_rows(_decompress_payload(payload)) if payload else {}
+def decompress_page(payload: bytes) -> bytes:
+    return payload and _decompress_payload(payload)
+
+
+def decode_page(content: bytes | bytearray) -> Rows:
+    return _decode_rows(content) if content else {}
 
 
 def _read_batch(sequence: int, digest: bytes, payload: bytes) -> tuple[Batch, int]:
@@ -270,7 +304,3 @@ def _decompress_payload(payload: bytes) -> bytes:
         return _decompress(payload)
     except zstandard.ZstdError as error:
         raise StorageUnavailableError(f"both copies of a page are damaged; restore a backup: {error}") from error
-
-
-def _list_changed_names(batch: Batch) -> Collection[bytes]:
-    return {change[0] for change in chain(batch.puts, batch.appends)}

@@ -16,13 +16,13 @@ from nobleflow.protocol.ledger import (
 
 async def list_wallets(log: LogStorage, operation: ListWallets) -> WalletPage:
     await log.import_tables()
-    after = layout.locate_wallet(operation.after) if operation.after else None
+    after = layout.locate_wallets([operation.after]) if operation.after else None
     values = await _read_following_rows(log, layout.get_prefix_range(layout.WALLET_PREFIX), after, operation.limit)
     return WalletPage([describe_wallet(layout.decode_wallet(value)) for value in values])
 
 
 async def list_keys(log: LogStorage, operation: ListKeys) -> KeyPage:
-    after = layout.locate_api_key(*operation.after) if operation.after else None
+    after = layout.locate_api_keys([operation.after]) if operation.after else None
     bounds, prefix = layout.get_prefix_range(layout.API_KEY_PREFIX), b""
     if operation.wallet_id:
         bounds, prefix = layout.get_api_key_range(operation.wallet_id)
@@ -31,9 +31,9 @@ async def list_keys(log: LogStorage, operation: ListKeys) -> KeyPage:
 
 
 async def _read_following_rows(
-    log: LogStorage, bounds: tuple[bytes, bytes], after: layout.Location | None, limit: int, key_prefix: bytes = b""
+    log: LogStorage, bounds: tuple[bytes, bytes], cursor: layout.Locations | None, limit: int, key_prefix: bytes = b""
 ) -> list[bytes]:
-    after = after or (b"", b"")
+    after = (cursor.names[0], cursor.keys[0]) if cursor else (b"", b"")
     values: list[bytes] = []
     async for name, rows in log.scan_pages(name for name in await log.list_page_names(*bounds) if name >= after[0]):
         values += (rows[key] for key in sorted(rows) if key.startswith(key_prefix) and (name, key) > after)
@@ -45,5 +45,5 @@ async def _read_following_rows(
 async def _describe_keys(log: LogStorage, keys: list[KeyAccount]) -> KeyPage:
     await log.import_tables()
     subjects = (format_key_subject(key.wallet_id, key.key_id) for key in keys)
-    revocations = await log.read_values(list(map(layout.locate_revocation, subjects)))
+    revocations = await log.read_values(layout.locate_revocations(subjects))
     return KeyPage([describe_key(key, is_revoked=bool(row)) for key, row in zip(keys, revocations, strict=True)])

@@ -101,9 +101,9 @@ async def scan_candidate_pages(
     for index in range(0, len(times), step):
         names: Iterable[bytes]
         if wallet_id:
-            locations = [layout.locate_list(wallet_id, time) for time in times[index : index + step]]
-            values = await log.read_values([location[:2] for location in locations])
-            names = layout.find_list_entries(b"".join(filter(None, values)), fingerprint=locations[0][2])
+            chunk, (fingerprint,) = times[index : index + step], layout.hash_wallets([wallet_id])
+            values = await log.read_values(layout.locate_lists([fingerprint] * len(chunk), chunk))
+            names = layout.find_list_entries(b"".join(filter(None, values)), fingerprint)
         else:
             names = await list_receipt_pages(log, times[index])
         first_time = since - MAX_LIST_DELAY_SECONDS

@@ -8,7 +8,16 @@ from functools import partial
 from itertools import islice
 
 from nobleflow.ledger.log import layout
-from nobleflow.ledger.log.cache import Batch, PageCache, PreparedBatch, Rows, UndoLog, decode_page, load_log_rows
+from nobleflow.ledger.log.cache import (
+    Batch,
+    PageCache,
+    PreparedBatch,
+    Rows,
+    UndoLog,
+    decode_page,
+    decompress_page,
+    load_log_rows,
+)
 from nobleflow.ledger.log.imports import IMPORT_SELECTIONS, import_rows
 from nobleflow.ledger.log.transaction import LogTransaction, select_table_keys
 from nobleflow.ledger.state import LedgerState, LogHead, LogKeys, ReceiptRecord, StateKeys, Steps
@@ -154,20 +163,20 @@ class LogStorage:
     async def scan_pages(
         self, names: Iterable[bytes], undo_log: UndoLog | None = None
     ) -> AsyncIterator[tuple[bytes, Rows]]:
-        """Yield each name with the current rows, or those of `undo_log`. Use them before the next `await`."""
+        """Yield each name with the rows of a moment during the scan, or those of `undo_log`."""
         remaining_names = iter(names)
         while chunk := list(islice(remaining_names, SCAN_PAGE_COUNT)):
-            cached_pages = {name: self._cache.pages.get(name) for name in chunk}
-            stored_pages = {}
-            if missing_names := tuple(name for name, page in cached_pages.items() if page is None):
+            cached_pages = {name: page for name in chunk if (page := self._cache.pages.get(name))}
+            pages = {name: (page.stored_sequence, self._cache.encode_page(name)) for name, page in cached_pages.items()}
+            if missing_names := tuple(name for name in chunk if name not in pages):
                 selection = "SELECT name, sequence, payload FROM pages WHERE true"
                 (rows,) = await self.read_snapshot(build_filtered_query(selection, {"name IN": missing_names}, "name"))
-                stored_pages = {row[0]: (row[1], row[2]) for row in rows}
-            for name, page in cached_pages.items():
-                sequence, payload = (page.stored_sequence, b"") if page else stored_pages.get(name, (0, b""))
+                pages |= {name: (sequence, decompress_page(payload)) for name, sequence, payload in rows}
+            for name in chunk:
+                sequence, content = pages.get(name, (0, b""))
                 if undo_log and sequence > self._cache.head.sequence:
                     await self.synchronize_cache()
-                page_rows = page.rows if page else decode_page(payload)
+                page_rows = decode_page(content)
                 if undo_log and (values := undo_log.values.get(name)):
                     page_rows = {key: value for key, value in (page_rows | values).items() if value is not None}
                 yield name, page_rows
@@ -177,16 +186,16 @@ class LogStorage:
         async for page in self.scan_pages(await self.list_page_names(*layout.get_prefix_range(prefix)), undo_log):
             yield page
 
-    async def read_values(self, locations: Sequence[layout.Location]) -> list[bytes | None]:
+    async def read_values(self, locations: layout.Locations) -> list[bytes | None]:
         keys: dict[bytes, list[bytes]] = {}
-        for name, key in locations:
+        for name, key in zip(*locations, strict=True):
             keys.setdefault(name, []).append(key)
         values = {(name, key): rows.get(key) async for name, rows in self.scan_pages(keys) for key in keys[name]}
-        return [values[location] for location in locations]
+        return [values[location] for location in zip(*locations, strict=True)]
 
     async def read_records(self, receipts: Iterable[bytes]) -> list[ReceiptRecord]:
         """Return those that are in pages."""
-        values = await self.read_values(list(map(layout.locate_receipt, receipts)))
+        values = await self.read_values(layout.locate_receipts(receipts))
         return list(map(layout.decode_record, filter(None, values)))
 
     @asynccontextmanager
@@ -254,8 +263,7 @@ class LogStorage:
         def run_steps(state: LedgerState) -> Steps[tuple[OutcomeT, layout.Switch, PreparedBatch | None]]:
             assert state.log is not None
             yield from cache.follow_log(state.log.head)
-            yield from cache.load_pages([layout.SWITCH_PAGE_NAME])
-            value = cache.pages[layout.SWITCH_PAGE_NAME].rows.get(layout.SWITCH_KEY)
+            (value,) = yield from cache.read_values(layout.SWITCH_LOCATION)
             switch = layout.decode_switch(value) if value else (yield from _describe_tables(state))
             transaction = LogTransaction(cache, state, switch)
             if not value:

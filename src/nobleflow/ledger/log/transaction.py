@@ -4,15 +4,15 @@ Wallets, receipts and earnings are in pages. The rows that few operations touch 
 together with the batch.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, compress, filterfalse
 from operator import attrgetter
 
 from nobleflow.ledger.log import layout
-from nobleflow.ledger.log.cache import Batch, PageCache, load_log_rows
-from nobleflow.ledger.log.layout import Earnings, Location, Switch, decode_record, encode_row
+from nobleflow.ledger.log.cache import Batch, PageCache, decode_page, load_log_rows
+from nobleflow.ledger.log.layout import Earnings, Locations, Switch, decode_record, encode_row
 from nobleflow.ledger.state import KeyBinding, KeyName, LedgerState, LogKeys, ReceiptRecord, StateKeys, Steps, Wallet
 from nobleflow.ledger.storage.interface import ConstraintError, OutcomeT
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
@@ -31,6 +31,9 @@ _COMPACTION_BYTES = 2 * MAX_GROUP_ROWS * layout.KEY_ENTRY_BYTES
 """A row of the key index is compacted whenever it grows past a multiple of this, or its first entry expires."""
 _RECENT_LIST_BYTES = 256 * layout.LIST_ENTRY_BYTES
 """A repeated entry in the index by wallet is harmless, so only this much of a row is searched for it."""
+_FIRST_ENTRY_PAGE = slice(layout.FINGERPRINT_BYTES, layout.KEY_ENTRY_BYTES)
+
+_get_receipt, _get_wallet_id = attrgetter("receipt"), attrgetter("wallet_id")
 
 
 def select_table_keys(keys: StateKeys) -> StateKeys:
@@ -58,7 +61,7 @@ class LogTransaction:
         state.has_log = True
         self._cache = cache
         self._table_receipts: set[bytes] = set()
-        self._key_locations: dict[KeyBinding, tuple[bytes, bytes, bytes]] = {}
+        self._key_hashes: dict[KeyBinding, bytes] = {}
         self._key_range = get_key_range(state.partitions)
         self._has_table_keys = not switch.partition_times.isdisjoint(state.partitions)
 
@@ -66,8 +69,8 @@ class LogTransaction:
         yield from self._load_receipts(keys)
         yield from self._load_bindings(keys.key_bindings)
         yield from self._load_revocations(keys.revocation_subjects)
-        yield from self.load_wallets(keys.wallet_ids.union(map(attrgetter("wallet_id"), self.state.receipts.values())))
-        for worker_id, _, row in (yield from self.load_earnings(keys.worker_ids)):
+        yield from self.load_wallets(keys.wallet_ids.union(map(_get_wallet_id, self.state.receipts.values())))
+        for worker_id, row in (yield from self.load_earnings(keys.worker_ids)).items():
             self.state.earnings[worker_id] = self.state.earnings.get(worker_id, 0) + row.earned
             self.state.handoff_counts[worker_id] = self.state.handoff_counts.get(worker_id, 0) + row.handoff_count
         for dependent_keys in list_dependent_keys(keys, self.state):
@@ -77,48 +80,48 @@ class LogTransaction:
         yield from self._store_changes()
         return outcome
 
-    def read_values(self, locations: Sequence[Location]) -> Steps[list[bytes | None]]:
-        pages = self._cache.pages
-        while True:
-            try:
-                return [pages[name].rows.get(key) for name, key in locations]
-            except KeyError:
-                yield from self._cache.load_pages([name for name, _ in locations])
+    def read_values(self, locations: Locations) -> Steps[list[bytes | None]]:
+        return self._cache.read_values(locations)
 
     def read_records(self, names: Collection[bytes]) -> Steps[list[ReceiptRecord]]:
         yield from self._cache.load_pages(names)
-        return [decode_record(value) for name in names for value in self._cache.pages[name].rows.values()]
+        return [decode_record(value) for name in names for value in decode_page(self._cache.encode_page(name)).values()]
 
     def load_wallets(self, wallet_ids: Collection[str]) -> Steps[None]:
-        values = yield from self.read_values(list(map(layout.locate_wallet, wallet_ids)))
-        wallets = self.state.wallets = {row.wallet_id: row for row in map(layout.decode_wallet, filter(None, values))}
+        values = yield from self.read_values(layout.locate_wallets(wallet_ids))
+        pairs = zip(compress(wallet_ids, values), map(layout.decode_wallet, filter(None, values)), strict=True)
+        wallets = self.state.wallets = dict(pairs)
         if "wallets" in self.switch.import_cursors:
             wallets |= (yield from _load_tables(StateKeys(wallet_ids=set(wallet_ids).difference(wallets)))).wallets
 
     def load_api_keys(self, names: Iterable[KeyName]) -> Steps[None]:
-        values = yield from self.read_values([layout.locate_api_key(*name) for name in names])
+        values = yield from self.read_values(layout.locate_api_keys(names))
         self.state.keys = {(row.wallet_id, row.key_id): row for row in map(layout.decode_api_key, filter(None, values))}
 
-    def store_api_keys(self, keys: Iterable[KeyAccount]) -> None:
-        self.batch.puts += [(*layout.locate_api_key(key.wallet_id, key.key_id), encode_row(key)) for key in keys]
+    def store_api_keys(self, keys: Collection[KeyAccount]) -> None:
+        locations = layout.locate_api_keys((key.wallet_id, key.key_id) for key in keys)
+        self.batch.puts.add_rows(locations, map(encode_row, keys))
 
-    def load_earnings(self, worker_ids: Collection[str]) -> Steps[list[tuple[str, Location, Earnings]]]:
-        values = yield from self.read_values(locations := list(map(layout.locate_earnings, worker_ids)))
+    def load_earnings(self, worker_ids: Collection[str]) -> Steps[dict[str, Earnings]]:
+        values = yield from self.read_values(layout.locate_earnings(worker_ids))
         rows = [layout.decode_earnings(value) if value else Earnings() for value in values]
-        return list(zip(worker_ids, locations, rows, strict=True))
+        return dict(zip(worker_ids, rows, strict=True))
 
-    def store_wallets(self, wallets: Iterable[Wallet]) -> None:
+    def store_earnings(self, earnings: dict[str, Earnings]) -> None:
+        self.batch.puts.add_rows(layout.locate_earnings(earnings), map(encode_row, earnings.values()))
+
+    def store_wallets(self, wallets: Collection[Wallet]) -> None:
         for wallet in wallets:
             if not (0 <= wallet.reserved <= wallet.balance <= wallet.deposited and wallet.open_count >= 0):
                 raise ConstraintError(f"{wallet} violates the constraint wallet_amounts")
-            self.batch.puts.append((*layout.locate_wallet(wallet.wallet_id), encode_row(wallet)))
+        self.batch.puts.add_rows(layout.locate_wallets(map(_get_wallet_id, wallets)), map(encode_row, wallets))
 
     def store_switch(self) -> None:
-        self.batch.puts.append((layout.SWITCH_PAGE_NAME, layout.SWITCH_KEY, encode_row(self.switch)))
+        self.batch.puts.add_rows(layout.SWITCH_LOCATION, [encode_row(self.switch)])
 
     def store_revocations(self, subjects: Iterable[str]) -> Steps[None]:
-        yield from self.read_values(locations := list(map(layout.locate_revocation, subjects)))
-        self.batch.puts += [(*location, b"\1") for location in locations]
+        yield from self.read_values(locations := layout.locate_revocations(subjects))
+        self.batch.puts.add_rows(locations, [b"\1"] * len(locations.keys))
 
     def load_fences(self, subjects: set[str]) -> Steps[None]:
         self.state.fences |= (yield from _load_tables(StateKeys(fence_subjects=subjects))).fences
@@ -132,8 +135,9 @@ class LogTransaction:
         return names
 
     def _load_receipts(self, keys: StateKeys) -> Steps[None]:
-        values = yield from self.read_values(list(map(layout.locate_receipt, keys.receipts)))
-        receipts = self.state.receipts = {row.receipt: row for row in map(decode_record, filter(None, values))}
+        values = yield from self.read_values(layout.locate_receipts(keys.receipts))
+        pairs = zip(compress(keys.receipts, values), map(decode_record, filter(None, values)), strict=True)
+        receipts = self.state.receipts = dict(pairs)
         if keys.segment_ids:
             ranges = list(map(layout.get_segment_page_range, keys.segment_ids))
             names = (yield from load_log_rows(LogKeys(name_ranges=ranges))).names
@@ -162,12 +166,12 @@ class LogTransaction:
             loaded_state = yield from _load_tables(StateKeys(revocation_subjects=subjects))
             self.state.revocation_subjects |= loaded_state.revocation_subjects
         else:
-            values = yield from self.read_values(list(map(layout.locate_revocation, subjects)))
-            self.state.revocation_subjects.update(key for key, value in zip(subjects, values, strict=True) if value)
+            values = yield from self.read_values(layout.locate_revocations(subjects))
+            self.state.revocation_subjects.update(compress(subjects, values))
 
     def _load_dependent_rows(self, keys: StateKeys) -> Steps[None]:
         groups, attempt_groups = keys.retry_groups, keys.attempt_groups
-        marks = yield from self.read_values([layout.locate_retry_mark(*group) for group in groups])
+        marks = yield from self.read_values(layout.locate_retry_marks(groups))
         switch_time = self.switch.running_seconds
         table_time = -1 if switch_time is None else switch_time + MAX_ATTEMPT_DISTANCE_SECONDS
         keys.retry_groups = {
@@ -182,19 +186,20 @@ class LogTransaction:
 
     def _find_indexed_records(self, keys: Collection[KeyBinding]) -> Steps[dict[KeyBinding, list[ReceiptRecord]]]:
         """Return the recent receipts with each idempotency key, or the settled ones of each call group."""
-        locations = [layout.locate_key(*key) for key in keys]
-        self._key_locations.update(zip(keys, locations, strict=True))
-        values = yield from self.read_values([location[:2] for location in locations])
+        hashes = layout.hash_bindings(keys)
+        self._key_hashes.update(zip(keys, hashes, strict=True))
+        values = yield from self.read_values(layout.locate_keys(hashes))
         index_bytes: defaultdict[bytes, set[int]] = defaultdict(set)
-        for (_, _, fingerprint), value in zip(locations, values, strict=True):
-            if value and fingerprint in value:
+        for key_hash, value in zip(hashes, values, strict=True):
+            if value and value.find(fingerprint := key_hash[layout.KEY_FINGERPRINT]) >= 0:
                 for name, index_byte in layout.find_key_entries(value, fingerprint):
                     index_bytes[name].add(index_byte)
         yield from self._cache.load_pages(index_bytes)
         records: dict[KeyBinding, list[ReceiptRecord]] = {}
         low, high = self._key_range
         for name, selection in index_bytes.items():
-            for record in map(decode_record, layout.select_receipt_rows(self._cache.pages[name].rows, selection)):
+            rows = decode_page(self._cache.encode_page(name))
+            for record in map(decode_record, layout.select_receipt_rows(rows, selection)):
                 key = record.wallet_id, record.key_digest or b""
                 if key in keys and low <= record.receipt < high and _is_indexed(record):
                     records.setdefault(key, []).append(record)
@@ -202,59 +207,71 @@ class LogTransaction:
 
     def _store_changes(self) -> Steps[None]:
         """Leave only the rows of tables in `state.changes`."""
-        changes, puts = self.state.changes, self.batch.puts
+        changes = self.state.changes
         new_records = list(changes.new_receipts.values())
         closed_records = [record for record in changes.settled_receipts if record.receipt not in self._table_receipts]
-        for record in (*new_records, *changes.extended_receipts, *closed_records):
+        records = [*new_records, *changes.extended_receipts, *closed_records]
+        for record in records:
             if not 0 <= record.paid <= record.charged <= record.reserved:
                 raise ConstraintError(f"{record} violates the constraint receipt_amounts")
-            puts.append((*layout.locate_receipt(record.receipt), encode_row(record)))
+        locations = layout.locate_receipts(map(_get_receipt, records))
+        self.batch.puts.add_rows(locations, map(encode_row, records))
         self.store_wallets(changes.wallets.values())
         self.store_api_keys(changes.keys.values())
         yield from self.store_revocations(subject for _, subject, _ in changes.revocations)
-        for worker_id, location, row in (yield from self.load_earnings({*changes.payments, *changes.handoff_counts})):
-            row.earned += changes.payments.get(worker_id, 0)
-            row.handoff_count += changes.handoff_counts.get(worker_id, 0)
-            puts.append((*location, encode_row(row)))
+        earnings = yield from self.load_earnings(changes.payments | changes.handoff_counts)
+        for worker_id, amount in changes.payments.items():
+            earnings[worker_id].earned += amount
+        for worker_id, count in changes.handoff_counts.items():
+            earnings[worker_id].handoff_count += count
+        self.store_earnings(earnings)
         yield from self._mark_retries(set(filter(None, map(parse_retry_subject, changes.fences))))
-        yield from self._index_keys(filter(_is_indexed, (*new_records, *filter(get_call_group, closed_records))))
-        yield from self._index_wallets([record for record in new_records if record.is_accepted])
+        yield from self._index_keys(list(filter(_is_indexed, (*new_records, *filter(get_call_group, closed_records)))))
+        yield from self._index_wallets(new_records, locations.names)
         changes.settled_receipts = [row for row in changes.settled_receipts if row.receipt in self._table_receipts]
         changes.wallets, changes.new_receipts, changes.payments, changes.handoff_counts = {}, {}, {}, {}
         changes.keys, changes.extended_receipts = {}, []
 
     def _mark_retries(self, groups: set[KeyBinding]) -> Steps[None]:
-        marks = sorted((get_group_time(group).to_bytes(4), layout.locate_retry_mark(*group)) for group in groups)
-        values = yield from self.read_values([location for _, location in marks])
-        for (mark, location), value in zip(marks, values, strict=True):
-            if mark > (value or b""):
-                self.batch.puts.append((*location, mark))
+        sorted_groups = sorted(groups, key=get_group_time)
+        values = yield from self.read_values(locations := layout.locate_retry_marks(sorted_groups))
+        for group, name, key, value in zip(sorted_groups, *locations, values, strict=True):
+            if (mark := get_group_time(group).to_bytes(4)) > (value or b""):
+                self.batch.puts.add_rows(Locations([name], [key]), [mark])
 
-    def _index_keys(self, records: Iterable[ReceiptRecord]) -> Steps[None]:
-        additions: dict[Location, bytes] = {}
-        for record in records:
-            binding = record.wallet_id, record.key_digest or b""
-            name, key, fingerprint = self._key_locations.get(binding) or layout.locate_key(*binding)
-            additions[name, key] = additions.get((name, key), b"") + layout.build_key_entry(fingerprint, record.receipt)
-        values = yield from self.read_values(list(additions))
+    def _index_keys(self, records: Sequence[ReceiptRecord]) -> Steps[None]:
+        bindings = [(record.wallet_id, record.key_digest or b"") for record in records]
+        if new_bindings := list(filterfalse(self._key_hashes.__contains__, bindings)):
+            self._key_hashes.update(zip(new_bindings, layout.hash_bindings(new_bindings), strict=True))
+        hashes = list(map(self._key_hashes.__getitem__, bindings))
+        locations = layout.locate_keys(hashes)
+        self.batch.appends.add_rows(locations, layout.build_key_entries(hashes, map(_get_receipt, records)))
+        counts = Counter(zip(*locations, strict=True))
+        values = yield from self.read_values(Locations([name for name, _ in counts], [key for _, key in counts]))
         low, high = key_range = get_key_range(self.state.partitions)
-        for (location, entries), value in zip(additions.items(), values, strict=True):
+        for ((name, key), count), value in zip(counts.items(), values, strict=True):
             if value and (
-                not low <= value[layout.FINGERPRINT_BYTES : layout.KEY_ENTRY_BYTES] < high
-                or len(value) % _COMPACTION_BYTES + len(entries) >= _COMPACTION_BYTES
+                not low <= value[_FIRST_ENTRY_PAGE] < high
+                or len(value) % _COMPACTION_BYTES + count * layout.KEY_ENTRY_BYTES >= _COMPACTION_BYTES
             ):
-                self.batch.puts.append((*location, layout.compact_key_entries(value, key_range)))
-            self.batch.appends.append((*location, entries))
+                self.batch.puts.add_rows(Locations([name], [key]), [layout.compact_key_entries(value, key_range)])
 
-    def _index_wallets(self, records: Iterable[ReceiptRecord]) -> Steps[None]:
-        additions = []
-        for wallet_id, page_name in {(row.wallet_id, layout.locate_receipt(row.receipt)[0]) for row in records}:
-            name, key, fingerprint = layout.locate_list(wallet_id, layout.get_receipt_partition(page_name[1:]))
-            additions.append((name, key, fingerprint + page_name[1:]))
-        values = yield from self.read_values([addition[:2] for addition in additions])
-        for addition, value in zip(additions, values, strict=True):
-            if not value or value.find(addition[2], -_RECENT_LIST_BYTES) < 0:
-                self.batch.appends.append(addition)
+    def _index_wallets(self, records: Sequence[ReceiptRecord], page_names: Sequence[bytes]) -> Steps[None]:
+        """`page_names` begins with those of `records`."""
+        pairs = {(row.wallet_id, name) for row, name in zip(records, page_names, strict=False) if row.is_accepted}
+        # Repeats are rare in a wallet with one open stream, so its row is not read.
+        wallets = self.state.wallets
+        busy_pairs = [pair for pair in pairs if wallets[pair[0]].open_count > 1]
+        locations, entries = layout.build_list_entries(busy_pairs)
+        rows = dict.fromkeys(zip(*locations, strict=True))
+        values = yield from self.read_values(Locations([name for name, _ in rows], [key for _, key in rows]))
+        rows.update(zip(list(rows), values, strict=True))
+        for pair, name, key, entry in zip(busy_pairs, *locations, entries, strict=True):
+            if (value := rows[name, key]) and value.find(entry, -_RECENT_LIST_BYTES) >= 0:
+                pairs.remove(pair)
+        locations, entries = layout.build_list_entries(pairs)
+        yield from self._cache.load_pages(locations.names)
+        self.batch.appends.add_rows(locations, entries)
 
 
 def _is_indexed(record: ReceiptRecord) -> bool:

@@ -51,8 +51,8 @@ MIN_BUSY_BATCH_SIZE = 4
 BUSY_BATCH_INTERVAL_SECONDS = 0.05
 """Fewer batches have fewer fixed costs. A lone sequential caller never waits for this."""
 READ_SECONDS = 0.001
-MAX_BATCH_BYTES = 256 * 1024
-"""A batch takes no further request once it holds this many encoded bytes, about 2,500 reservations."""
+MAX_BATCH_BYTES = 512 * 1024
+"""A batch takes no further request once it holds this many encoded bytes, about 3,000 operations."""
 PROMOTION_POLL_SECONDS = 0.05
 IDLE_PROMOTION_POLL_SECONDS = 1.0
 """Until a client asks this standby, which it does only while it searches for the active service."""
