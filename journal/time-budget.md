@@ -99,3 +99,6 @@ Those are `perf` samples of four machines over 15 s of the storm. Over the whole
 
 ## What follows
 The machines were busy, so each needs less to do: any CPU saved is slack against stolen time. The takeover is furthest from its limit among the things that routers control. The search's stalls come first, because they turn a slow machine into a cascade.
+
+## After the changes
+**The question:** with bounded slot searches, the [lighter takeover](takeover-work.md) and cheaper routers, do the stalls meet their targets on the same set-up, with shifting off and on? The takeover needs 64 processes at the peak's density, which one machine cannot hold.
