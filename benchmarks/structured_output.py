@@ -17,6 +17,7 @@ from pathlib import Path
 from random import Random
 
 import aiohttp
+import numpy as np
 
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.process_tree import list_processes
@@ -105,7 +106,8 @@ class Load:
             async for data in response.content.iter_any():
                 if b"data:" in data:
                     times.append(time.monotonic())
-        return max(later - earlier for earlier, later in itertools.pairwise(times[1:])), b"[DONE]" in data
+        # The tokens before and after a call's arguments have no chunks.
+        return max(later - earlier for earlier, later in itertools.pairwise(times[1:-2])), b"[DONE]" in data
 
     async def read_answers(self, kinds):
         results = await asyncio.gather(
@@ -115,9 +117,10 @@ class Load:
         return [seconds for seconds, _ in results]
 
     def read_cpu_seconds(self):
-        """Of the routers, with their grammar processes."""
+        """Return that of the routers in all, and that of their grammar processes."""
         processes = [process for router in self.cluster.routers for process in list_processes(router.pid)]
-        return sum(sum(process.cpu_times()[:2]) for process in processes)
+        grammar_processes = [process for process in processes if "nobleflow.grammar.server" in process.cmdline()]
+        return np.array([sum(sum(item.cpu_times()[:2]) for item in items) for items in (processes, grammar_processes)])
 
 
 async def measure_cpu(load, stream_count):
@@ -125,7 +128,8 @@ async def measure_cpu(load, stream_count):
     for kind in list(KINDS)[:4]:
         start_seconds = load.read_cpu_seconds()
         await load.read_answers([kind] * stream_count)
-        results[kind] = round((load.read_cpu_seconds() - start_seconds) / stream_count / ANSWER_TOKENS * 1e6, 1)
+        total, verification = (load.read_cpu_seconds() - start_seconds) / stream_count / ANSWER_TOKENS * 1e6
+        results[kind] = f"{total:.1f} us per token ({verification:.1f} in grammar processes)"
     return results
 
 
