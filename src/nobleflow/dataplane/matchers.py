@@ -6,10 +6,11 @@ from typing import Any, Generic, NamedTuple
 
 import numpy as np
 
-from nobleflow.dataplane.batches import Run, RunBatch, create_runs, set_run
+from nobleflow.dataplane.batches import Run, RunBatch, create_runs, set_run, view_runs
 from nobleflow.dataplane.decoding import VocabularyTable, get_entry_size
-from nobleflow.dataplane.kernels import Bytes, Integers, Words, compile_helper, compile_kernel, copy_items, get_item
-from nobleflow.dataplane.tables import INDEX_MASK, Int32, Owner, Table, TableRow, define_row, find_row, view_rows
+from nobleflow.dataplane.kernels import Bytes, Words, compile_helper, compile_kernel, copy_items, get_item
+from nobleflow.dataplane.kernels.results import copy_to_bytearray, copy_to_bytes
+from nobleflow.dataplane.tables import INDEX_MASK, Int32, Owner, Table, TableRow, define_row, find_row
 from nobleflow.dataplane.writers import WriterRow
 from nobleflow.grammar.messages import INVALID_BYTE, TRIGGER_BYTE
 from nobleflow.protocol.worker import FINISH_REASONS
@@ -36,9 +37,9 @@ class Submission(NamedTuple):
     """The runs for one grammar process. Each continues the previous one of its stream."""
 
     batch: RunBatch
-    entries: Integers
+    entries: bytearray
     """A RUN_ENTRY for each run."""
-    data: Bytes
+    data: bytes
     gap_handles: list[int]
     """The writers with a run that was left out because it follows a gap."""
 
@@ -51,7 +52,7 @@ class MatcherTable(Generic[Owner]):
 
     def list_outdated_owners(self, batch: RunBatch) -> list[Owner]:
         """Return those that have a run in `batch` and need a new matcher."""
-        return self.table.list_owners(_list_outdated(view_rows(Run, batch.runs), self._writers.rows, self.table.rows))
+        return list(map(self.table.get_owner, _list_outdated(batch.runs, self._writers.rows, self.table.rows)))
 
     def encode_tokens(self, writer: WriterRow, token_ids: Words) -> bytes:
         table, index = self._vocabularies, writer.handle & INDEX_MASK
@@ -62,14 +63,19 @@ class MatcherTable(Generic[Owner]):
     def submit_runs(self, batch: RunBatch, channel_number: int) -> Submission:
         table = self._vocabularies
         runs, token_ids, entries, data, gap_handles = _submit_runs(
-            *batch.view_arrays(), self._writers.rows, self.table.rows, channel_number, table.boundaries, table.data
+            batch.runs,
+            batch.token_ids,
+            self._writers.rows,
+            self.table.rows,
+            channel_number,
+            table.boundaries,
+            table.data,
         )
-        return Submission(RunBatch(bytearray(runs), bytearray(token_ids)), entries, data, gap_handles.tolist())
+        return Submission(RunBatch(runs, token_ids), entries, data, gap_handles)
 
     def confirm_runs(self, submission: Submission) -> bool:
-        """Void the runs of closed matchers. Return whether one of the others has its epoch's first token."""
-        runs = view_rows(Run, submission.batch.runs)
-        return _confirm_runs(runs, submission.entries, self._writers.rows, self.table.rows)
+        """Void the runs of closed matchers. Return whether one of the others has a replacement's first token."""
+        return _confirm_runs(submission.batch.runs, submission.entries, self._writers.rows, self.table.rows)
 
 
 @compile_helper
@@ -105,18 +111,18 @@ def _is_current(writer: WriterRow, run: Run) -> bool:
 
 
 @compile_kernel
-def _list_outdated(runs: Sequence[Run], writers: Sequence[WriterRow], matchers: Sequence[MatcherRow]) -> Integers:
+def _list_outdated(run_bytes: bytearray, writers: Sequence[WriterRow], matchers: Sequence[MatcherRow]) -> list[int]:
     """A matcher outlasts a handoff if the writer has accepted everything that it was sent."""
-    row_indexes, count = np.empty(len(runs), np.int64), 0
-    for run in runs:
+    row_indexes = []
+    for run in view_runs(run_bytes):
         writer = find_row(writers, run.target)
         if _is_current(writer, run):
             matcher = matchers[writer.matcher_index]
             if matcher.sent_offset == writer.next_offset:
                 matcher.epoch = writer.epoch
             if not matcher.matcher_id or matcher.epoch != writer.epoch or matcher.verified_offset != writer.next_offset:
-                row_indexes[count], count = writer.matcher_index, count + 1
-    return row_indexes[:count]
+                row_indexes.append(int(writer.matcher_index))
+    return row_indexes
 
 
 @compile_kernel
@@ -135,15 +141,16 @@ def _encode_answer(
 
 @compile_kernel
 def _submit_runs(
-    runs: Sequence[Run],
-    token_ids: Words,
+    run_bytes: bytearray,
+    token_id_bytes: bytearray,
     writers: Sequence[WriterRow],
     matchers: Sequence[MatcherRow],
     channel_number: int,
     boundaries: Words,
     data: Bytes,
-) -> tuple[Bytes, Words, Integers, Bytes, Integers]:
+) -> tuple[bytearray, bytearray, bytearray, bytes, list[int]]:
     """Repeated offsets are left out, because a worker could repeat them with other tokens."""
+    runs, token_ids = view_runs(run_bytes), np.frombuffer(token_id_bytes, np.uint32)
     max_size = end = 0
     for run in runs:
         writer, start, end = find_row(writers, run.target), end, end + int(run.token_count)
@@ -151,8 +158,8 @@ def _submit_runs(
             max_size += _count_bytes(writer, token_ids, start, end, boundaries)
     sent_runs, sent_ids = create_runs(len(runs)), np.empty(len(token_ids), np.uint32)
     entries, output = np.empty(3 * len(runs), np.int64), np.empty(max_size, np.uint8)
-    gap_handles = np.empty(len(runs), np.int64)
-    run_count = id_count = size = gap_count = end = 0
+    gap_handles = []
+    run_count = id_count = size = end = 0
     for run in runs:
         writer, start, end = find_row(writers, run.target), end, end + int(run.token_count)
         if not _is_current(writer, run):
@@ -165,7 +172,7 @@ def _submit_runs(
         ):
             continue
         if run.offset > matcher.sent_offset:
-            gap_handles[gap_count], gap_count = writer.handle, gap_count + 1
+            gap_handles.append(int(writer.handle))
             continue
         start += int(matcher.sent_offset - run.offset)
         if start > end or (start == end and not run.finish_code):
@@ -176,22 +183,22 @@ def _submit_runs(
         set_run(sent_runs[run_count], run.target, run.epoch, matcher.sent_offset, end - start, run.finish_code)
         run_count, id_count = run_count + 1, copy_items(sent_ids, id_count, token_ids, start, end)
         matcher.sent_offset += end - start
-    packed_runs = sent_runs[:run_count].view(np.uint8)
-    return packed_runs, sent_ids[:id_count], entries[: 3 * run_count], output[:size], gap_handles[:gap_count]
+    batch = copy_to_bytearray(sent_runs[:run_count]), copy_to_bytearray(sent_ids[:id_count])
+    return batch[0], batch[1], copy_to_bytearray(entries[: 3 * run_count]), copy_to_bytes(output[:size]), gap_handles
 
 
 @compile_kernel
 def _confirm_runs(
-    runs: Sequence[Run], entries: Integers, writers: Sequence[WriterRow], matchers: Sequence[MatcherRow]
+    run_bytes: bytearray, entry_bytes: bytearray, writers: Sequence[WriterRow], matchers: Sequence[MatcherRow]
 ) -> bool:
-    has_first_token = False
+    runs, entries, has_first_token = view_runs(run_bytes), np.frombuffer(entry_bytes, np.int64), False
     for index in range(len(runs)):
         run = runs[index]
         writer = find_row(writers, run.target)
         matcher = matchers[writer.matcher_index]
         if matcher.matcher_id == entries[3 * index]:
             matcher.verified_offset = run.offset + run.token_count
-            has_first_token = has_first_token or not writer.epoch_token_count
+            has_first_token = has_first_token or (writer.epoch > 1 and not writer.epoch_token_count)
         else:
             run.target = 0
     return has_first_token

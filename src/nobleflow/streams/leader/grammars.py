@@ -22,6 +22,7 @@ from nobleflow.dataplane.matchers import MatcherRow, MatcherTable, Submission
 from nobleflow.dataplane.tables import INDEX_MASK, view_rows
 from nobleflow.dataplane.writers import WriterEvent, WriterRow, WriterTable
 from nobleflow.grammar.messages import (
+    RUN_ENTRY,
     Failure,
     GrammarChannel,
     GrammarProcesses,
@@ -87,6 +88,7 @@ class GrammarVerification:
         """
         self.prepare_processes = processes.prepare_processes
         self.stream_count = 0
+        self.queued_runs = RunBatch(bytearray(), bytearray())
         self._open_channel = processes.open_channel
         self._writers = writers.table
         self._matchers: MatcherTable[_Stream] = MatcherTable(writers.table, vocabularies, random)
@@ -112,8 +114,14 @@ class GrammarVerification:
         self._matchers.table.release_row(stream.row)
         self.stream_count -= 1
 
-    def submit_runs(self, batch: RunBatch, now: float) -> None:
-        """Send the runs of these streams to their processes."""
+    def queue_runs(self, batch: RunBatch) -> None:
+        """`batch` may also have runs of other streams."""
+        self.queued_runs.runs += batch.runs
+        self.queued_runs.token_ids += batch.token_ids
+
+    def submit_runs(self, now: float) -> None:
+        """Send the queued runs to their processes. Call it once per tick, because each round trip is expensive."""
+        batch, self.queued_runs = self.queued_runs, RunBatch(bytearray(), bytearray())
         for stream in dict.fromkeys(self._matchers.list_outdated_owners(batch)):
             self._close_matcher(stream)
             if stream.leader.state.token_count == stream.writer.next_offset:
@@ -123,7 +131,7 @@ class GrammarVerification:
             submission = self._matchers.submit_runs(batch, process.number)
             gap_handles += submission.gap_handles
             if submission.batch.runs or process.openings:
-                entries, data = submission.entries.tobytes(), submission.data.tobytes()
+                entries, data = bytes(submission.entries), submission.data
                 process.channel.send_request(VerifyRuns(process.openings, process.closed_ids, entries, data))
                 process.submissions.append(submission)
                 process.openings, process.closed_ids = [], []
@@ -192,7 +200,7 @@ class GrammarVerification:
     ) -> Iterator[tuple[_Stream, int, Failure]]:
         """Skip the matchers that are closed by then."""
         for index, failure in verdicts.failures:
-            if stream := process.streams.get(int(submission.entries[3 * index])):
+            if stream := process.streams.get(RUN_ENTRY.unpack_from(submission.entries, index * RUN_ENTRY.size)[0]):
                 yield stream, view_rows(Run, submission.batch.runs)[index].epoch, failure
 
     def _handle_exit(self, process: _Process, matcher_id: int, now: float) -> None:

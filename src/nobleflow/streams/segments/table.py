@@ -357,7 +357,8 @@ class SegmentTable:
         for leader in self.context.writers.list_unproven_owners(batch):
             leader.require_proof(now)
         if self.context.grammars.stream_count:
-            self.context.grammars.submit_runs(batch, now)
+            self.context.grammars.queue_runs(batch)
+            self.events.request_flush()
         self.accept_runs(batch, now, is_verified=False)
 
     def accept_runs(self, batch: RunBatch, now: float, *, is_verified: bool) -> None:
@@ -374,6 +375,8 @@ class SegmentTable:
 
     def propose_entries(self, is_between_ticks: bool) -> None:
         """An entry between two ticks costs each member a log write, so only those that may end a stall go then."""
+        if self.context.grammars.queued_runs.runs:
+            self.context.grammars.submit_runs(self.context.clock.monotonic())
         for segment in [item for item in self._dirty_segments if not is_between_ticks or item.may_end_stall()]:
             del self._dirty_segments[segment]
             segment.propose_entries()
