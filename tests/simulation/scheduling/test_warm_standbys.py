@@ -235,11 +235,12 @@ def test_silent_worker_is_suspected_sooner_while_the_fleet_loses_workers(lost_wo
     cluster.advance_time(history.MIN_IDLE_CONNECTION_SECONDS + 1)
     for remote_worker in remote_workers[:lost_worker_count]:
         remote_worker.drop()
-    _, worker = start_stream(cluster, token_count=200, prompt_length=20)
+    client, worker = start_stream(cluster, token_count=200, prompt_length=20)
+    cluster.run_until(lambda: len(client.token_ids) > 202, step_seconds=0.001)  # Deadlines count from the last report.
     assert not list_standbys(cluster)
 
     worker.drop(is_silent=True)
-    cluster.advance_time(0.15)
+    cluster.advance_time(0.17)
 
     assert bool(list_standbys(cluster)) == expects_replacement
 

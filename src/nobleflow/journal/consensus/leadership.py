@@ -72,7 +72,7 @@ class Leadership:
         self._excluded_successor_ids: Collection[ProcessId] = ()
         self.absence_ended_at = -inf
         """The end of the last time without a quorum, in which an operator may have closed the segment by force."""
-        self._is_commit_deferred = False
+        self._is_commit_deferred = self._awaits_durable_term = False
         self._replica = replica
         self._context = replica.context
         self._log = replica.log
@@ -93,8 +93,15 @@ class Leadership:
     def continue_in_new_generation(self) -> None:
         """Lead the generation's first term. The observer notices nothing."""
         self._update_followers()
-        self.first_index = self._log.last_index + 1
+        self.first_index, self._awaits_durable_term = self._log.last_index + 1, True
         self.append_entry(EntryKind.NO_OP)
+
+    def handle_sync(self) -> None:
+        """The entries that have waited for a new generation's term to become durable need a flush."""
+        self.advance_commit()
+        if self._awaits_durable_term and self._log.is_term_durable():
+            self._awaits_durable_term = False
+            self._context.request_flush()
 
     def list_retainable_voters(self) -> list[ProcessId]:
         """Return the followers that the next configuration may keep, together with this leader, healthy ones first.

@@ -218,7 +218,7 @@ class Replica:
         self._deferred_messages.clear()
         self._answer_stored_queries(self._deferred_queries)
         if self.leadership is not None:
-            self.leadership.advance_commit()
+            self.leadership.handle_sync()
         elif self.leader_id is not None:
             self._acknowledge_entries(self.leader_id)
         else:

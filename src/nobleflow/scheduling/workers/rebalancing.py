@@ -93,11 +93,11 @@ def _compare_routers(shares: Sequence[_Share]) -> tuple[float, dict[str, float]]
     # The workers of one slow router are a small deficit for each of many others.
     is_shedding = weights[router_id] < (1 - _TOLERANCE_SHARE) * sum(item.info.router_id == router_id for item in shares)
     has_large_surplus = surpluses[router_id] > _TOLERANCE_SHARE * worker_counts[router_id]
-    tolerance_share = 0.0 if is_shedding and has_large_surplus else _TOLERANCE_SHARE
+    min_deficit, tolerance_share = (0.5, 0.0) if is_shedding and has_large_surplus else (1.0, _TOLERANCE_SHARE)
     deficits = {
         key: -surplus
         for key, surplus in surpluses.items()
-        if -surplus >= max(1, tolerance_share * workers_per_weight * weights[key])
+        if -surplus >= max(min_deficit, tolerance_share * workers_per_weight * weights[key])
     }
     # All routers with a surplus send at once, and together they must not send more than is lacking.
     needed_share = sum(deficits.values()) / sum(max(surplus, 0) for surplus in surpluses.values())
