@@ -106,7 +106,7 @@ class WorkerPool:
 
     def add_worker(self, worker: WorkerState, now: float) -> None:
         self.workers.append(worker)
-        worker.row.is_fleet_losing_workers = self.is_losing_workers
+        worker.set_fleet_losing_workers(self.is_losing_workers)
         for pool in self.capable_pools.values():
             pool.add_worker(worker)
         self._first_join_at, self._last_join_at, self._row_indexes = min(self._first_join_at, now), now, None
@@ -354,7 +354,7 @@ class WorkerPool:
         if (is_losing_workers := self._losses.update_alarm(score, worker_count, now)) != self.is_losing_workers:
             self.is_losing_workers = is_losing_workers
             for worker in self.workers:
-                worker.row.is_fleet_losing_workers = is_losing_workers
+                worker.set_fleet_losing_workers(is_losing_workers)
         self.lends_ordinary_slots = mode == "always" or (mode == "during_losses" and self.is_losing_workers)
         # A standby that starts during a burst is too late for it, and its chunks delay the handoffs.
         self._grants_standbys, self._exported_shares = mode != "never" and self.compute_burst_factor(now) < 2, {}

@@ -95,6 +95,9 @@ class WorkerState:
         self.history.decay_recent_jobs(job_decay_factor)
         self.row.recent_job_count, self.row.is_in_reserve = self.history.recent_job_count, is_in_reserve
 
+    def set_fleet_losing_workers(self, is_losing_workers: bool) -> None:
+        self.row.is_fleet_losing_workers = is_losing_workers
+
     def set_gap_rate(self, gaps_per_second: float) -> None:
         self.row.gaps_per_second = gaps_per_second
 
