@@ -66,6 +66,10 @@ export interface Receipt {
   refunded: number;
   paid_worker_id: string | null;
   paid_amount: number;
+  prompt_token_count: number;
+  prompt_credits: number;
+  output_credits_per_token: number;
+  worker_share_percent: number;
 }
 
 export class NobleflowClient {

@@ -199,7 +199,7 @@ async def test_closing_a_chat_stream_frees_the_wallet(start_probe: ProbeFactory)
     router = probe.cluster.routers[0]
     body = {"model": probe.cluster.model, "messages": MESSAGES, "stream": True, "ignore_eos": True}
     await asyncio.sleep(1)
-    async with post_request(probe, router, "/v1/chat/completions", body) as response:
+    async with post_request(probe, router, "/v1/chat/completions", body | {"max_tokens": 1500}) as response:
         await response.content.readuntil(b"\n\n")
         assert (await probe.get_document("/v1/wallet"))["available"] == 0
 

@@ -134,9 +134,12 @@ async def test_refusals_name_their_cause_and_keep_the_prompt(start_cluster: Clus
     assert await run_page(await start_cluster(worker_count=0), "refusals") == {}
 
 
-async def test_small_wallet_is_named_as_the_cause(cluster: LocalCluster) -> None:
-    [turn] = await run_page(cluster, "smallWallet", api_key=(await cluster.create_wallet(5)).api_key)
-    assert turn["charge"] == "Charged 5 credits of 5 reserved"
+async def test_small_wallet_is_named_as_the_cause(start_cluster: ClusterFactory) -> None:
+    price = {"output_credits_per_token": 4, "prompt_credits_per_thousand_tokens": 1000}
+    model = {"name": "nobleflow-sim", "fingerprint": "simulated-1", "context_tokens": 1000, "price": price}
+    cluster = await start_cluster(worker_count=2, router_options={"models": json.dumps([model])})
+    [turn] = await run_page(cluster, "smallWallet", api_key=(await cluster.create_wallet(30)).api_key)
+    assert turn["charge"] == "Charged 29 credits of 29 reserved"
 
 
 async def test_operator_view_warns_of_a_lost_ledger_and_lost_routers(cluster: LocalCluster) -> None:
@@ -157,7 +160,7 @@ async def run_page_with_management(cluster: LocalCluster, scenario: str, wallet:
 
 
 async def test_balance_follows_another_tab_an_outage_and_a_deposit(cluster: LocalCluster) -> None:
-    assert await run_page_with_management(cluster, "sharedWallet", await cluster.create_wallet(1500)) == {}
+    assert await run_page_with_management(cluster, "sharedWallet", await cluster.create_wallet(400)) == {}
 
 
 async def test_early_ends_name_their_cause_and_the_next_step(start_cluster: ClusterFactory) -> None:

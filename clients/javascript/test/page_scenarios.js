@@ -116,27 +116,26 @@ function measureHiddenPixels(page) {
 }
 
 export const recoveryScenarios = {
-  /** The wallet has 1,500 credits, and changes without this tab. */
+  /** The wallet has 400 credits, and changes without this tab. */
   async sharedWallet(page, parameters) {
     const waitForBalance = (text) => page.locator("#wallet", { hasText: text }).waitFor();
-    await waitForBalance(/^1,500 credits$/);
+    await waitForBalance(/^400 credits$/);
     const otherTab = await page.context().browser().newPage();
     await otherTab.goto(parameters.url);
-    await otherTab.getByLabel("Long answers").uncheck();
     await sendPrompt(otherTab);
     await waitForNewTokens(otherTab, 1);
     await otherTab.close();
-    await waitForBalance("1,500 credits, 1,500 held");
+    await waitForBalance("400 credits, 400 held");
     await sendPrompt(page);
-    await assertRefusal(page, "1,500 of the wallet's 1,500 credits are held by another answer");
+    await assertRefusal(page, "400 of the wallet's 400 credits are held by another answer");
     await saveScreenshot(page, "held");
 
     await controlNodes(parameters, "kill", parameters.ledger_id);
     await waitForBalance("Balance unavailable");
     await controlNodes(parameters, "restart", parameters.ledger_id);
-    await waitForBalance("1,500 credits");
+    await waitForBalance("400 credits");
     await changeWallet(parameters, "POST", "/deposits", { deposit_id: "first", amount: 1000 });
-    await waitForBalance("2,500 credits");
+    await waitForBalance("1,400 credits");
     return {};
   },
 
@@ -390,10 +389,10 @@ export const recoveryScenarios = {
     return {};
   },
 
-  /** The wallet has 5 credits. */
+  /** The wallet has 30 credits. A token costs 4, and the prompt of 9 tokens costs 9. */
   async smallWallet(page) {
     await sendPrompt(page);
-    await assertRefusal(page, "The wallet has 5 credits available, and a long answer reserves 400");
+    await assertRefusal(page, "The wallet has 30 credits available, and a long answer reserves 1,609");
     await page.getByLabel("Long answers").uncheck();
     await sendPrompt(page);
     await page.locator(".advice", { hasText: "The answer stopped because the wallet is empty" }).waitFor();

@@ -102,7 +102,8 @@ export class Chat extends EventTarget {
     turn.setAdvice(await describeEnd(this.#client, state));
     await turn.waitForSettlement();
     const wallet = await this.#monitor.refreshWallet();
-    if (state.end.reason === "length" && wallet?.available === 0) turn.setAdvice(describeEmptyWallet(wallet));
+    const isEmpty = wallet?.available < (state.charge?.output_credits_per_token ?? 1);
+    if (state.end.reason === "length" && isEmpty) turn.setAdvice(describeEmptyWallet(wallet));
     this.#saveConversation();
   }
 

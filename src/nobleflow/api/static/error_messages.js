@@ -80,19 +80,28 @@ export function describeEmptyWallet({ reserved }) {
   return `The answer stopped because the remaining credits are held by another answer. ${RELEASE_ADVICE}`;
 }
 
-async function describeBalance(client, { max_tokens: maxTokens }) {
-  const wallet = await client.getWallet().catch(() => null);
-  const isResolved = (observation) => observation.wallet?.available >= (maxTokens ?? 1);
-  if (isResolved({ wallet })) return { message: "The credits were held by another answer, and are free now. Send again." };
-  return { message: describeMissingCredits(wallet, maxTokens), isResolved };
+/** Returns the fewest credits with which `request` is accepted. See docs/prices.md. */
+async function computeRequiredCredits(client, { model, messages, max_tokens: maxTokens }) {
+  const price = (await client.fetchJson(`/v1/models/${encodeURIComponent(model)}`).catch(() => null))?.price;
+  const byteCount = new Blob(messages.map((message) => message.content)).size;
+  const promptTokenCount = Math.floor(byteCount / 4) + 4 * messages.length;
+  const promptCredits = Math.ceil((promptTokenCount * (price?.prompt_credits_per_thousand_tokens ?? 0)) / 1000);
+  return promptCredits + (maxTokens ?? 1) * (price?.output_credits_per_token ?? 1);
 }
 
-function describeMissingCredits(wallet, maxTokens) {
-  if (wallet?.balance >= (maxTokens ?? 1)) {
+async function describeBalance(client, request) {
+  const [wallet, requiredCredits] = await Promise.all([client.getWallet().catch(() => null), computeRequiredCredits(client, request)]);
+  const isResolved = (observation) => observation.wallet?.available >= requiredCredits;
+  if (isResolved({ wallet })) return { message: "The credits were held by another answer, and are free now. Send again." };
+  return { message: describeMissingCredits(wallet, requiredCredits, request.max_tokens), isResolved };
+}
+
+function describeMissingCredits(wallet, requiredCredits, maxTokens) {
+  if (wallet?.balance >= requiredCredits) {
     return `${formatCount(wallet.reserved)} of the wallet's ${formatCount(wallet.balance)} credits are held by another answer. ${RELEASE_ADVICE}`;
   }
   const balance = wallet ? `${formatCount(wallet.available)} credits` : "too few credits";
   if (!maxTokens) return `The wallet has ${balance} available. Deposit credits, then send again.`;
-  const need = `a long answer reserves ${formatCount(maxTokens)}`;
+  const need = `a long answer reserves ${formatCount(requiredCredits)}`;
   return `The wallet has ${balance} available, and ${need}. Deposit credits, or turn off Long answers.`;
 }
