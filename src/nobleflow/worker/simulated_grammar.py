@@ -45,9 +45,11 @@ class GrammarSampler:
         self._random = Random(nonce)
         self._slow_token_count = 0
         self._remaining_count = answer_length - len(prefix_token_ids)
-        self._text = bytearray().join(map(_get_token_bytes, prefix_token_ids))
+        self._text = bytearray()
         self._matcher = _create_prototype(grammar).deep_copy()
-        consume_bytes(self._matcher, bytes(self._text))
+        for token_id in prefix_token_ids:
+            if not self._consume_token(token_id, time.thread_time()):
+                break
         markers = match.groups('""') if (match := _REASONING_RULE.search(grammar)) else ('""', '""')
         self._reasoning_start, self._reasoning_end = (json.loads(marker).encode() for marker in markers)
         self._trigger = _find_trigger(grammar)
@@ -62,12 +64,15 @@ class GrammarSampler:
         started_at = time.thread_time()
         if self.has_failed or (token_id := self._choose_token()) is None:
             return []
+        self._remaining_count -= 1
+        return [token_id] if self._consume_token(token_id, started_at) else []
+
+    def _consume_token(self, token_id: int, started_at: float) -> bool:
         data = _get_token_bytes(token_id)
         self._text += data
-        self._remaining_count -= 1
-        is_valid = consume_bytes(self._matcher, data)
+        consume_bytes(self._matcher, data)
         self._slow_token_count += time.thread_time() - started_at > _SLOW_TOKEN_SECONDS
-        return [token_id] if is_valid else []
+        return not self.has_failed
 
     def _choose_token(self) -> int | None:
         if not (allowed := list_allowed_bytes(self._matcher)):

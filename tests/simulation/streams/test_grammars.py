@@ -43,6 +43,16 @@ class RewriteHistory(Trait):
         return [frame]
 
 
+class ExhaustBudget(Trait):
+    """Refuse each job after a few tokens, as a correct worker does with a grammar that is too slow."""
+
+    def filter_sent(self, worker, frame):
+        if isinstance(frame, Report):
+            for job in [job for job in worker.agent.jobs.values() if len(job.token_ids) > 8]:
+                worker.machine.call_later(0, worker.agent.handle_job_failed, job, "invalid_request")
+        return [frame]
+
+
 def add_worker(cluster, behavior=(), router_index=0):
     cluster.worker_capabilities = (GRAMMAR,)
     worker = cluster.add_worker(router=cluster.routers[router_index], slot_count=4, decode_tokens_per_second=40)
@@ -156,3 +166,14 @@ def test_grammar_that_crashes_its_process_is_isolated_and_then_ends_only_its_own
     assert finish_stream(cluster, client) == []
     assert hostile_client.end.reason == "invalid_prompt"
     assert cluster.ledger.get_record(hostile_client.receipt).charged == len(hostile_client.texts)
+
+
+def test_grammar_that_exhausts_its_workers_reaches_four_and_gets_none_quarantined(caplog):
+    caplog.set_level("INFO")
+    cluster = SimulatedCluster().start()
+    workers = [add_worker(cluster, [ExhaustBudget()]) for _ in range(6)]
+    client = open_stream(cluster)
+    cluster.run_until(lambda: client.is_finished)
+    assert "quarantine" not in caplog.text
+    assert client.end.reason == "no_replacement"
+    assert sum(bool(worker.list_jobs()) for worker in workers) == 4

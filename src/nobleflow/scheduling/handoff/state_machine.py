@@ -9,6 +9,8 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from nobleflow.dataplane.prefills import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
@@ -213,6 +215,13 @@ class Handoff:
     # Events from registries and from the search.
 
     def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
+        if (
+            report.refusal == "invalid_request"
+            and self._stream.next_offset
+            and self._stream.request.required_capability
+        ):
+            # A grammar can exhaust the CPU budget of one correct worker after another.
+            report = replace(report, refusal="harmful")
         primary = self._primary
         if report.epoch > len(self._stream.assignments):
             return  # A later leader granted that epoch.
