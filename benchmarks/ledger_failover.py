@@ -21,28 +21,34 @@ import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 import asyncpg
 
 from benchmarks.ledger_faults import delay_links, get_log_sizes, slow_down_standby, wait_for_promotion
-from benchmarks.ledger_load import LedgerLoad, wait_until_fully_replicated
+from benchmarks.ledger_load import TIMEOUT_SECONDS, LedgerLoad, wait_until_fully_replicated
+from nobleflow.ledger.log.storage import LogStorage
 from nobleflow.ledger.node.certificates import TlsFiles
+from nobleflow.ledger.node.config import Member
+from nobleflow.ledger.node.server_config import LEDGER_USER, build_dsn
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys
+from nobleflow.ledger.storage.interface import StorageUnavailableError
+from nobleflow.ledger.storage.postgres import PostgresStorage
+from nobleflow.ledger.wallets.expiry_rules import add_receipt
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.localcluster.node import LedgerNode
 from nobleflow.network.event_loop import run_event_loop
+from nobleflow.protocol.identifiers import build_segment_id
 
 ACTIONS = ("kill", "pause", "short_pause", "partition", "power_loss", "stop", "empty_disk", "old_disk")
 FAULTS = [f"{action}:{role}" for action in ACTIONS for role in ("primary", "standby")]
 FAULTS += ["slow_disk:standby", "slow_links:standby", "slow_links:primary", "kill:all", "none:all", "starve:all"]
-FAULTS += ["pause_successor:primary", "slow_successor:primary"]
+FAULTS += ["pause_successor:primary", "slow_successor:primary", "slow_pair:primary"]
 FAULT_SECONDS = 6.0
 SLOW_ROUND_TRIP_SECONDS = 0.6
 BUSY_PROCESSES_PER_CORE = 15
-RECEIPT_CHUNK_SIZE = 250_000
-RECEIPT_ROWS = f"""SELECT sha256(int8send(number)) AS receipt, 'wallet-' || number AS wallet_id, 'settled' AS state,
-    1000::int8 AS reserved, 500::int8 AS charged, 'worker-' || number AS worker_id, 500::int8 AS paid,
-    repeat('k', 32)::bytea AS key_hashes FROM generate_series(1::int8, {RECEIPT_CHUNK_SIZE}) AS number"""
+STORED_WALLET_COUNT, STORED_SEGMENT_SIZE = 100_000, 2560
 SMALL_WAL = ["wal_keep_size=512MB", "max_wal_size=512MB"]
 
 
@@ -84,6 +90,13 @@ async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNod
             await cluster.restart(nodes[0])
             yield
             await asyncio.sleep(3 * FAULT_SECONDS)
+    elif action == "slow_pair":  # The same, but the first primary stays dead, so commits need the slow link.
+        async with delay_links(cluster.ledger_nodes) as delays:
+            await cluster.kill(nodes)
+            delays.set_round_trip(await wait_for_promotion(others, log_sizes), others, SLOW_ROUND_TRIP_SECONDS)
+            yield
+            await asyncio.sleep(4 * FAULT_SECONDS)
+        await cluster.restart(nodes[0])
     elif action == "short_pause":  # The node resumes while the others are replacing it.
         nodes[0].pause()
         await asyncio.sleep(random.uniform(0.3, 0.8))
@@ -107,17 +120,50 @@ async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNod
             await cluster.restart(node, disk={"empty_disk": "empty", "old_disk": "snapshot"}.get(action, "intact"))
 
 
+def add_settled_receipts(wallet_ids: list[str], state: LedgerState) -> None:
+    """Store one receipt for each item, as its reservation and settlement would, in a third of their time."""
+    segment_id, now = build_segment_id((1, 2, 3), time.time(), random.Random()), int(time.time())
+    for index, wallet_id in enumerate(wallet_ids):
+        wallet = state.changes.wallets[wallet_id] = state.wallets[wallet_id]
+        data, charge = random.randbytes(52), random.getrandbits(10)
+        worker_id = f"worker-{random.getrandbits(15)}"
+        wallet.balance -= charge
+        wallet.reservation_count += 1
+        state.changes.payments[worker_id] = state.changes.payments.get(worker_id, 0) + charge
+        receipt = segment_id + index.to_bytes(3) + data[:5]
+        fields = 2000, charge, worker_id, charge, None, data[5:21], data[21:37], wallet.reservation_count, now
+        add_receipt(
+            state, ReceiptRecord(receipt, wallet_id, "settled", *fields, "model", "key", "stop", diagnosis=data[37:])
+        )
+
+
 async def store_receipts(cluster: LocalCluster, receipt_count: int) -> int:
-    """Fill a table with rows like those of `receipts`, so that a clone takes long. Return the size in bytes."""
+    """Write them to the log as a second service, so that a clone takes long. Return the databases' size in bytes."""
+    wallet_ids = [f"stored-{index}" for index in range(STORED_WALLET_COUNT)]
+    await cluster.ledger_client.create_wallets(wallet_ids, 10**11)
     primary, *_ = await wait_until_fully_replicated(cluster)
-    context = TlsFiles(primary.data_directory / "servers/tls").create_context(ssl.Purpose.SERVER_AUTH)
+    tls = TlsFiles(primary.data_directory / "servers/tls")
+    dsn = build_dsn([Member(node.host, node.port) for node in cluster.ledger_nodes], tls, LEDGER_USER)
+    with contextlib.closing(LogStorage(PostgresStorage(f"{dsn}&target_session_attrs=primary"))) as storage:
+        stored_count = 0
+        while stored_count < receipt_count:
+            try:
+                await storage.open()
+                while stored_count < receipt_count:
+                    owner_ids = random.choices(wallet_ids, k=STORED_SEGMENT_SIZE)
+                    keys = StateKeys(wallet_ids=set(owner_ids))
+                    await storage.run_transaction(keys, partial(add_settled_receipts, owner_ids))
+                    stored_count += STORED_SEGMENT_SIZE
+                    if stored_count % 10**6 < STORED_SEGMENT_SIZE:
+                        print(f"{time.strftime('%X')} stored {stored_count:,} receipts", file=sys.stderr, flush=True)
+            except StorageUnavailableError as error:  # A busy machine can cause a failover.
+                print(f"{error=}", file=sys.stderr, flush=True)
+                await wait_until_fully_replicated(cluster)
+
+    primary, *_ = await wait_until_fully_replicated(cluster)
+    context = tls.create_context(ssl.Purpose.SERVER_AUTH)
     connection = await asyncpg.connect(host=primary.host, port=primary.port + 1, user="postgres", ssl=context)
     try:
-        await connection.execute(f"CREATE TABLE stored_receipts AS {RECEIPT_ROWS} WITH NO DATA")
-        for _ in range(0, receipt_count, RECEIPT_CHUNK_SIZE):
-            await connection.execute(f"INSERT INTO stored_receipts {RECEIPT_ROWS}")
-            await wait_until_fully_replicated(cluster)
-        await connection.execute("CHECKPOINT")
         return int(await connection.fetchval("SELECT sum(pg_database_size(oid)) FROM pg_database"))
     finally:
         connection.terminate()
@@ -159,7 +205,10 @@ async def measure_fault(
                 end_time = time.monotonic()
                 outages.append(round(load.get_longest_outage(start_time, return_time), 2))
                 rejoin_gaps.append(round(load.get_longest_outage(return_time, end_time), 2))
-        violations = await load.find_violations()
+                print(
+                    f"{trial_index=}: {outages[-1]} s, {rejoin_gaps[-1]} s in the rejoin", file=sys.stderr, flush=True
+                )
+        violations = await load.find_violations(audit_timeout_seconds=TIMEOUT_SECONDS + receipt_count / 20_000)
         failover_count = sum(node.log_file.read_bytes().count(b"server promoted") for node in cluster.ledger_nodes) - 1
         clone_count = sum(node.log_file.read_bytes().count(b"cloning it again") for node in cluster.ledger_nodes)
     result = {
@@ -182,7 +231,7 @@ def main() -> None:
     parser.add_argument("faults", nargs="*", default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
     parser.add_argument("--trials", type=int, default=5)
     parser.add_argument("--operations-per-second", type=int, default=8000)
-    parser.add_argument("--stored-receipts", type=int, default=0, help="20,000,000 need about 16 GB of disk.")
+    parser.add_argument("--stored-receipts", type=int, default=0, help="20,000,000 need about 20 GB of disk.")
     parser.add_argument("--keep", type=Path, help="Keep each cluster's logs and data under this directory.")
     arguments = parser.parse_args()
     if unknown := set(arguments.faults) - set(FAULTS):

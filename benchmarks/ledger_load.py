@@ -120,7 +120,7 @@ class LedgerLoad:
         times = self.reservation_times[first_index : bisect.bisect(self.reservation_times, end_time) + 1]
         return max(later - earlier for earlier, later in itertools.pairwise([*times, max(times[-1], end_time)]))
 
-    async def find_violations(self) -> list[str]:
+    async def find_violations(self, audit_timeout_seconds: float = TIMEOUT_SECONDS) -> list[str]:
         """Compare the ledger with what it acknowledged. Call it after `run`."""
         ledger = self._cluster.ledger_client
         violations = list(self._violations)
@@ -136,7 +136,7 @@ class LedgerLoad:
                 violations.append(f"{wallet_id=} has {expected_balance=} but is {wallet=}")
         if (earnings := await ledger.get_earnings([_WORKER_ID])) != [sum(self._charges.values())]:
             violations.append(f"{earnings=} differ from charges={sum(self._charges.values())}")
-        return violations + (await ledger.execute(Audit(), TIMEOUT_SECONDS)).violations
+        return violations + (await ledger.execute(Audit(), audit_timeout_seconds)).violations
 
     def _build_reservation(self, wallet_id: str) -> Reserve:
         receipt = build_receipt(self._segment_id, next(self._stream_indexes), wallet_id)

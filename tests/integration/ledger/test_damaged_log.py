@@ -101,6 +101,15 @@ async def test_table_that_is_unreadable_in_both_copies_gives_no_answer(server, k
     await assert_repaired(server.database, table)
 
 
+@pytest.mark.parametrize("own_page", [CORRUPT_PAGE, bytes(PAGE_BYTES)], ids=["corrupt", "zeroed"])
+async def test_log_that_both_copies_have_lost_gives_no_answer(server, own_page):
+    own, other = [await server.get_file(copy) for copy in ("batches", "mirror.batches")]
+    server.write_pages(own, own_page)
+    server.write_pages(other, bytes(PAGE_BYTES))
+
+    assert await read_balances(server.database) == []
+
+
 async def test_two_versions_of_a_page_with_the_same_age_give_no_answer_until_one_is_selected(server):
     condition = rf"name = '\x{ALICE_PAGE_NAME.hex()}'"
     keep_mirror = f"UPDATE mirror.pages SET sequence = sequence WHERE {condition}"

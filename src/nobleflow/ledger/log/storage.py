@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from itertools import islice
 
@@ -35,6 +36,8 @@ from nobleflow.ledger.storage.interface import (
 )
 
 LOG_CLUSTER_VERSION = 2
+HEAD_SUBJECT = "log_head"
+"""Its row in `fences` has the sequence of the last batch. The hash chain alone cannot show that its end is missing."""
 FOLLOW_INTERVAL_SECONDS = 1.0
 SWITCH_RETRY_SECONDS = 10.0
 SCAN_ROW_COUNT = 1000
@@ -262,6 +265,8 @@ class LogStorage:
 
         def run_steps(state: LedgerState) -> Steps[tuple[OutcomeT, layout.Switch, PreparedBatch | None]]:
             assert state.log is not None
+            if (last_sequence := state.fences.get(HEAD_SUBJECT, 0)) > state.log.head.sequence:
+                raise StorageUnavailableError(f"both copies of the log end before {last_sequence=}; restore a backup")
             yield from cache.follow_log(state.log.head)
             (value,) = yield from cache.read_values(layout.SWITCH_LOCATION)
             switch = layout.decode_switch(value) if value else (yield from _describe_tables(state))
@@ -272,10 +277,11 @@ class LogStorage:
             if (batch := transaction.batch) == Batch():
                 return outcome, switch, None
             prepared = cache.prepare_batch(batch)
-            state.changes.log = prepared.changes
+            state.changes.log, state.changes.fences[HEAD_SUBJECT] = prepared.changes, prepared.changes.batch[0]
             return outcome, switch, prepared
 
-        outcome, switch, prepared = await self.tables.commit_steps(select_table_keys(keys), run_steps)
+        table_keys = replace(select_table_keys(keys), fence_subjects={HEAD_SUBJECT, *keys.fence_subjects})
+        outcome, switch, prepared = await self.tables.commit_steps(table_keys, run_steps)
         self._import_cursors = switch.import_cursors
         if prepared:
             cache.commit_batch(prepared)
