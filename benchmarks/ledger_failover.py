@@ -120,9 +120,9 @@ async def inject_fault(cluster: LocalCluster, action: str, nodes: list[LedgerNod
             await cluster.restart(node, disk={"empty_disk": "empty", "old_disk": "snapshot"}.get(action, "intact"))
 
 
-def add_settled_receipts(wallet_ids: list[str], state: LedgerState) -> None:
+def add_settled_receipts(segment_id: bytes, wallet_ids: list[str], state: LedgerState) -> None:
     """Store one receipt for each item, as its reservation and settlement would, in a third of their time."""
-    segment_id, now = build_segment_id((1, 2, 3), time.time(), random.Random()), int(time.time())
+    now = int(time.time())
     for index, wallet_id in enumerate(wallet_ids):
         wallet = state.changes.wallets[wallet_id] = state.wallets[wallet_id]
         data, charge = random.randbytes(52), random.getrandbits(10)
@@ -143,16 +143,19 @@ async def store_receipts(cluster: LocalCluster, receipt_count: int) -> int:
     await cluster.ledger_client.create_wallets(wallet_ids, 10**11)
     primary, *_ = await wait_until_fully_replicated(cluster)
     tls = TlsFiles(primary.data_directory / "servers/tls")
-    dsn = build_dsn([Member(node.host, node.port) for node in cluster.ledger_nodes], tls, LEDGER_USER)
-    with contextlib.closing(LogStorage(PostgresStorage(f"{dsn}&target_session_attrs=primary"))) as storage:
+    members = [Member(node.host, node.port) for node in cluster.ledger_nodes]
+    dsn = build_dsn(members, tls, LEDGER_USER, target_session_attrs="primary")
+    with contextlib.closing(LogStorage(PostgresStorage(dsn))) as storage:
         stored_count = 0
         while stored_count < receipt_count:
             try:
                 await storage.open()
                 while stored_count < receipt_count:
                     owner_ids = random.choices(wallet_ids, k=STORED_SEGMENT_SIZE)
-                    keys = StateKeys(wallet_ids=set(owner_ids))
-                    await storage.run_transaction(keys, partial(add_settled_receipts, owner_ids))
+                    segment_id = build_segment_id((1, 2, 3), time.time(), random.Random())
+                    page_receipts = {segment_id + index.to_bytes(3) for index in range(0, STORED_SEGMENT_SIZE, 256)}
+                    keys = StateKeys(wallet_ids=set(owner_ids), receipts=page_receipts)  # That loads their pages.
+                    await storage.run_transaction(keys, partial(add_settled_receipts, segment_id, owner_ids))
                     stored_count += STORED_SEGMENT_SIZE
                     if stored_count % 10**6 < STORED_SEGMENT_SIZE:
                         print(f"{time.strftime('%X')} stored {stored_count:,} receipts", file=sys.stderr, flush=True)

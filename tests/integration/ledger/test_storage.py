@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from nobleflow.ledger.log.storage import HEAD_SUBJECT
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.service import retention
 from nobleflow.ledger.service.retention import RetentionPolicy, delete_expired_partitions, expire_partitions
@@ -158,9 +159,10 @@ async def test_highest_generation_of_a_segment_is_kept_until_its_receipts_are_de
     segment_ids = hour_without_receipts_id, parse_receipt(reserve.receipt).segment_id, recent_id
     await ledger.execute(RecordDeletion(*parse_receipt(reserve.receipt)))
     await ledger.execute(SetConcurrencyLimit("alice", 5))
-    other_fences = set(await database.run_sql("SELECT * FROM fences"))
+    select_fences = f"SELECT * FROM fences WHERE subject <> '{HEAD_SUBJECT}'"
+    other_fences = set(await database.run_sql(select_fences))
     assert await record_generations(0) == [0, 0, 0]
-    assert set(await database.run_sql("SELECT * FROM fences")) == other_fences
+    assert set(await database.run_sql(select_fences)) == other_fences
     assert await record_generations(3) == await record_generations(2) == [3, 3, 3]
 
     adapter = await open_with_expired_receipts(database, RetentionPolicy(7 * DAY_SECONDS, tmp_path))
@@ -168,7 +170,7 @@ async def test_highest_generation_of_a_segment_is_kept_until_its_receipts_are_de
     adapter.close()
 
     assert await record_generations(0) == [0, 0, 3]
-    assert set(await database.run_sql("SELECT * FROM fences")) > other_fences
+    assert set(await database.run_sql(select_fences)) > other_fences
 
 
 async def test_expired_segment_keeps_its_configuration_while_it_has_an_open_reservation(ledger, database, tmp_path):
