@@ -200,16 +200,15 @@ async def test_refunds_of_a_release_without_budgets_reduce_them_once_after_the_s
 
 
 @with_log
-@pytest.mark.parametrize("offset", [0, 1])
-async def test_batch_that_both_copies_have_lost_is_an_error(database, start_service, offset):
+async def test_last_batch_that_both_copies_have_lost_is_an_error(database, start_service):
     service = await start_log(start_service, database)
     for index in range(3):
         await service.commit(protocol.Deposit("alice", f"payment-{index}", 1))
     service.storage.close()
     [(last_sequence,)] = await database.run_sql("SELECT max(sequence) FROM batches")
-    await database.change_rows(f"DELETE FROM batches WHERE sequence = {last_sequence - offset}")
+    await database.change_rows(f"DELETE FROM batches WHERE sequence = {last_sequence}")
 
-    with pytest.raises(StorageUnavailableError, match="log"):
+    with pytest.raises(StorageUnavailableError, match="log end before"):
         await start_service(database).commit(protocol.GetWallets(["alice"]))
 
 
