@@ -100,6 +100,7 @@ _bio_read = _bind_for_kernels("BIO_read", Int, Pointer, Pointer, Int)
 _bio_write = _bind_for_kernels("BIO_write", Int, Pointer, Pointer, Int)
 _err_clear_error = _bind_for_kernels("ERR_clear_error", None)
 _ssl_get_error = _bind_for_kernels("SSL_get_error", Int, Pointer, Int)
+_ssl_has_pending = _bind_for_kernels("SSL_has_pending", Int, Pointer)
 _ssl_read = _bind_for_kernels("SSL_read", Int, Pointer, Pointer, Int)
 _ssl_shutdown = _bind_for_kernels("SSL_shutdown", Int, Pointer)
 _ssl_write = _bind_for_kernels("SSL_write", Int, Pointer, Pointer, Int)
@@ -199,7 +200,7 @@ def decrypt_bytes(session: int, input_bio: int, output_bio: int, data: Bytes, ou
     """
     size = 0
     error = 0 if _bio_write(input_bio, data.ctypes.data, len(data)) == len(data) else EPROTO
-    while not error and _bio_pending(input_bio):
+    while not error and (_ssl_has_pending(session) or _bio_pending(input_bio)):
         if size + MAX_RECORD_BYTES > len(output):
             raise IndexError("output must have space for a whole record")
         result = _ssl_read(session, output[size:].ctypes.data, MAX_RECORD_BYTES)
@@ -209,6 +210,8 @@ def decrypt_bytes(session: int, input_bio: int, output_bio: int, data: Bytes, ou
         reason = _ssl_get_error(session, result)
         if reason != _SSL_ERROR_WANT_READ:
             error = ESHUTDOWN if reason == _SSL_ERROR_ZERO_RETURN else EPROTO
+        elif not _bio_pending(input_bio):
+            break  # The session holds a part of a record.
     if error:
         _err_clear_error()
         _bio_read(input_bio, data.ctypes.data, len(data))

@@ -11,6 +11,7 @@ from nobleflow.network.errors import ConfigError
 
 # From openssl/ssl.h.
 _CTRL_MODE = 33
+_CTRL_SET_READ_AHEAD = 41
 _CTRL_SET_SESSION_CACHE_MODE = 44
 _CTRL_SET_GROUPS_LIST = 92
 _CTRL_SET_MIN_PROTOCOL_VERSION = 123
@@ -64,6 +65,8 @@ class TlsContext:
         # This fails, and leaves the system's list, where a FIPS policy forbids one of the groups.
         _control_context(self.pointer, _CTRL_SET_GROUPS_LIST, 0, _GROUPS)
         _control_context(self.pointer, _CTRL_MODE, _MODE_NO_AUTO_CHAIN | _MODE_RELEASE_BUFFERS, None)
+        # The records of one read then share a buffer and a copy from the BIO.
+        _control_context(self.pointer, _CTRL_SET_READ_AHEAD, 1, None)
         # Two tickets cost 0.14 ms of each handshake, and only the process that issued them could resume their session.
         _set_options(self.pointer, defaults.options | ssl.OP_NO_RENEGOTIATION | ssl.OP_NO_TICKET)
         _set_ticket_count(self.pointer, 0)

@@ -62,6 +62,8 @@ class FramePacer:
         self._due_ids |= {key: None for key, time in self._due_times.items() if time <= now or not tick_seconds}
 
     def select_due_batches(self, new_batches: Batches, now: float) -> Batches:
+        if not (new_batches or self._due_ids):
+            return new_batches
         for process_id, messages in new_batches.items():
             self._waiting_batches.setdefault(process_id, []).extend(messages)
             if not (self._tick_seconds and self._defer_batch(process_id, set(map(type, messages)))):
