@@ -64,7 +64,7 @@ That was on other hosts, so it is no pair.
 The starved machine's workers had moved to the other routers, which gave them new streams although their packets were being lost. That is the likely cause, and was not traced. Even the best router missed the latency
 target, so a tick that fits 125 ms on one machine leaves too little for a real network and 75% load.
 
-**Packets between machines,** in run 2's storm, for a typical machine and per second: 5,800 between peers, about 3,000 on workers' connections, nearly all of which are spares, and about 2,000 for
+**Packets between machines,** in run 2's storm, for a typical machine and per second: 5,800 between peers, about 3,000 on workers' connections, which we took for spares ([wrongly](kernel-boundary.md#packets)), and about 2,000 for
 clients of the starved machine. Every process had links to all 60 remote ones. With shifting on, the tunnels sent 12,000 to 22,000 packets/s before the storm.
 
 ## Wrong guesses

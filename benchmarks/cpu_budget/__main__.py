@@ -29,6 +29,7 @@ ROUTER_COUNT = 3
 # A sample belongs to its innermost function that matches. A pattern with a semicolon also names the caller.
 OTHER_PATTERNS = {
     "tokens": "write_tokens|append_tokens|receive_runs|split_runs|record_batch|Ingress.parse_reports|_flush_output"
+    "|_write_messages"
     "|RouterCore.receive_reports|FrameDispatcher.receive_report|on_ws_frame|ReportReader|_read_input",
     # Release 0.2.0 sends these at once. Since then they share the tokens' system calls, so neither counts them.
     "control writes": "_WorkerSocket.send_frame|ClientConnection.(start|finish)_response",

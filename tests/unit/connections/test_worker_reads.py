@@ -48,6 +48,8 @@ async def link():
 
         yield SimpleNamespace(
             table=server.table,
+            connection=connection,
+            worker_socket=worker_socket,
             row=row,
             report_sizes=report_sizes,
             send_report=send_report,
@@ -74,6 +76,15 @@ async def test_postponed_report_is_read_once_the_ticks_end(link):
     link.table.set_deferred(False)
 
     await wait_until(lambda: link.report_sizes == [16])
+
+
+async def test_queued_frame_is_sent_before_the_read(link):
+    await link.send_report()
+    link.connection.write(b"ping")
+
+    link.poll()
+
+    assert select.select([link.worker_socket], [], [], 10)[0] and link.report_sizes == [16]
 
 
 async def test_read_records_when_the_report_arrived(link):

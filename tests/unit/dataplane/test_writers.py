@@ -1,3 +1,4 @@
+import tracemalloc
 from random import Random
 
 import numpy as np
@@ -7,7 +8,7 @@ from hypothesis import strategies as st
 
 from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.decoding import VocabularyTable
-from nobleflow.dataplane.writers import BURST_TOKENS, EMPTY_TOKEN_ALLOWANCE, WriterEvent, WriterTable
+from nobleflow.dataplane.writers import BURST_TOKENS, EMPTY_TOKEN_ALLOWANCE, PRIORITY_RANK, WriterEvent, WriterTable
 from nobleflow.protocol.vocabulary import pack_vocabulary
 from tests.unit.dataplane.support import (
     count_tokens_until_stop,
@@ -55,6 +56,43 @@ def test_only_the_current_epoch_of_an_open_writer_passes_the_fence():
     stream.row.is_open = True
     stream.receive_run(0, [1])
     assert (stream.token_ids, stream.events) == ([1], [])
+
+
+def test_longest_owners_are_the_priority_streams_and_then_the_long_contexts():
+    writers = WriterTable(VocabularyTable(), Random(0))
+    counts = {
+        "short": (90, 9),
+        "long": (60, 40),
+        "longer": (10, 200),
+        "priority": (PRIORITY_RANK, 0),
+        "ended": (500, 0),
+    }
+    for name, (prompt_rank, next_offset) in counts.items():
+        row = writers.table.allocate_row(name)
+        row.prompt_rank, row.next_offset = prompt_rank, next_offset
+    writers.release_writer(row)
+
+    assert list(writers.iterate_longest_owners(100)) == ["priority", "longer", "long"]
+
+
+def test_results_of_a_kernel_are_freed():
+    stream, token_ids, run_count = Stream(max_tokens=1 << 20), [0] * 250, 200
+
+    def accept_run():
+        batch = build_run_batch(stream.row.handle, EPOCH, stream.row.next_offset, token_ids)
+        [(_, accepted_batch)], _ = stream.writers.accept_runs(batch, now=1e6)
+        assert accepted_batch.token_ids == batch.token_ids
+
+    accept_run()
+    tracemalloc.start()
+    try:
+        for _ in range(run_count):
+            accept_run()
+        retained_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+
+    assert retained_bytes < run_count * len(token_ids)  # A leak would retain four times as much.
 
 
 def test_gap_is_reported_and_repeated_tokens_are_skipped():
