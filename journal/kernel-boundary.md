@@ -68,7 +68,7 @@ So a machine's packets follow the clients and workers that leave it, at 20 and 4
 ## What stands in the way
 - **No large part can be removed.** After the system calls and OpenSSL, no function has 1 point. Half of 0.4.0 would need the interpreter's 40 points to fall to about 10.
 - **OpenSSL waits for memory.** In a C program with 500 sessions, a write took 3.9 µs with cold caches and 1.4 with warm ones, and a read of two records 5.0 and 2.4. OpenSSL 3.6 took 2.7 and 0.8, and 3.9 and 1.5.
-  That difference is about 6 points. Prefetching could recover some, but no public function returns the addresses of a session's cipher state.
+  That difference is about 6 points. No public function returns the addresses of a session's cipher state, and prefetching it by private offsets gained nothing: a cold write still took 1.9 to 2.3 µs more than a warm one, against 1.5 to 2.3.
 - **Each read sends an ACK,** which is still about 3 points. Linux sends it from `recvmsg` once two small segments have arrived. Leaving it to the timer would only move its cost to the sender's core on loopback.
 - **A peer's frame costs about 0.3 ms at its two ends,** which is 8 points among three routers. In the simulator, 64 processes send 120 further frames a second to non-neighbors, nearly all for clients that resumed on
   another process. A process has no URL to which they could be redirected.
