@@ -7,11 +7,13 @@ import msgspec
 import pytest
 from bench_fastpath import EventParser, TokenCounter, TokenLog
 
+from nobleflow.api.redirects import build_redirect
 from nobleflow.bench.load import native_api
 from nobleflow.bench.load.chat_api import ChatDecoder
 from nobleflow.bench.load.event_stream import EventStreamParser
 from nobleflow.bench.load.response import NO_OFFSET
 from nobleflow.bench.load.responses_api import ResponsesDecoder
+from nobleflow.protocol.errors import REDIRECT_CODE
 from nobleflow.protocol.simulated_model import WORD_TEXTS, WORD_TOKEN_COUNT
 
 RESPONSE_HEAD = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -91,3 +93,10 @@ def test_a_text_that_its_id_does_not_spell_is_malformed():
     assert create_log("native").record_read(chunk, 1.0) == chunk
     with pytest.raises(ValueError, match="token_id=0 is not the word ' sea'"):
         decode_in_python("native", chunk)
+
+
+@pytest.mark.parametrize(("api", "decoder_type"), [("chat", ChatDecoder), ("responses", ResponsesDecoder)])
+def test_redirect_keeps_its_router_url(api, decoder_type):
+    failure = decoder_type(create_log(api))(b"error", None, build_redirect("http://other").body)
+
+    assert (failure.code, failure.router_urls) == (REDIRECT_CODE, ("http://other",))

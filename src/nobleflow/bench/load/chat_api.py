@@ -102,8 +102,8 @@ class ChatDecoder:
             return End("done", self._finish_reason, self._token_count)
         chunk = msgspec.json.decode(data, type=_Chunk)
         if chunk.error is not None:
-            failure = Failure(chunk.error.code, tuple(chunk.error.router_urls))
-            return decode_error(chunk.error.code, self._log) if name == b"message" else failure
+            failure = Failure(chunk.error.code, chunk.error.router_urls)
+            return decode_error(failure, self._log) if name == b"message" else failure
         if chunk.usage is not None:
             self._token_count = chunk.usage.completion_tokens
             return None
@@ -117,10 +117,10 @@ class ChatDecoder:
         return Tokens(chunk.sequence_number - len(token_ids), token_ids) if token_ids else None
 
 
-def decode_error(code: str, log: TokenLog) -> End | Failure:
+def decode_error(failure: Failure, log: TokenLog) -> End | Failure:
     """An end without a finish reason has no usage either, so its count is that of the received tokens."""
-    if code in ("cancelled", "abandoned", "invalid_prompt"):
+    if (code := failure.code) in ("cancelled", "abandoned", "invalid_prompt"):
         return End("done", code, log.next_offset)
     if code in ("no_replacement", "journal_lost"):
         return End("interrupted", code, log.next_offset)
-    return Failure(code)
+    return failure

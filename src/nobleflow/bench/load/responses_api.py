@@ -49,7 +49,7 @@ class ResponsesDecoder:
         event = msgspec.json.decode(data, type=_Event)
         if event.error is not None:
             failure = Failure(event.error.code, event.error.router_urls)
-            return chat_api.decode_error(event.error.code, self._log) if name == b"error" else failure
+            return chat_api.decode_error(failure, self._log) if name == b"error" else failure
         if name == b"response.output_text.delta":
             head, key, _ = data.decode().partition('"sequence_number":')
             self._log.chat_head = f"event: {name.decode()}\ndata: {head}{key}"
