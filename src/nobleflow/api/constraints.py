@@ -17,10 +17,12 @@ from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.tools import ToolFormat
 
 MAX_TOOL_COUNT = 128
+MAX_CALL_COUNT = 4096
+"""In the messages of one request."""
 MAX_SCHEMA_BYTES = 256 << 10
 """Of all schemas of a request, without whitespace."""
 
-JsonSchema = Annotated[Raw, Meta(extra_json_schema={"type": ["object", "null"], "default": None})]
+JsonSchema = Annotated[Raw, Meta(extra_json_schema={"type": ["object", "null"]})]
 """A router never decodes it."""
 _NULL = Raw(b"null")
 _ANY_OBJECT = b'{"type":"object"}'
@@ -30,10 +32,10 @@ _TOOL_NAME = re.compile(r"[A-Za-z0-9_.:-]{1,128}")
 _TEMPLATE_CALL_ID = re.compile(r"[A-Za-z0-9]{9}")
 
 
-class FunctionDefinition(Struct):
+class FunctionDefinition(Struct, gc=False):
     name: str = ""
     description: str | None = None
-    parameters: JsonSchema = field(default_factory=lambda: _NULL)
+    parameters: JsonSchema = field(default_factory=Raw)
     strict: bool | None = None
 
 
@@ -56,7 +58,7 @@ class ToolChoice(ToolSelection):
 
 class SchemaDefinition(Struct):
     name: Annotated[str, Meta(max_length=256)] | None = None
-    schema: JsonSchema = field(default_factory=lambda: _NULL)
+    schema: JsonSchema = field(default_factory=Raw)
 
 
 class OutputFormat(SchemaDefinition, kw_only=True):
@@ -84,6 +86,7 @@ class Constraints:
     def __init__(self, options: ToolOptions, output_format: OutputFormat | None, format_parameter: str) -> None:
         self.schema = _get_schema(output_format, format_parameter)
         self.tools = [] if options.tool_choice == "none" else options.tools or []
+        _check_tool_count(self.tools, "tools")
         self.is_call_required, self._allowed_names = _parse_tool_choice(options.tool_choice)
         self.allows_parallel_calls = options.parallel_tool_calls is not False
         if self.is_call_required and not self.tools:
@@ -133,8 +136,6 @@ class Constraints:
         if model.tool_format is None:
             message = f"the routers' entry of model={model.name!r} has no tool_format, so it supports no tools"
             raise RequestError("invalid", message if self.is_call_required else f"{message}. {advice}", "tools")
-        if len(self.tools) > MAX_TOOL_COUNT:
-            raise RequestError("invalid", f"tool_count={len(self.tools)} exceeds {MAX_TOOL_COUNT}", "tools")
         names = set()
         for index, (tool, function) in enumerate(zip(self.tools, self._functions, strict=True)):
             parameter, name = f"tools[{index}]", function.name[:200]
@@ -164,6 +165,8 @@ def convert_tool_messages(model: ModelConfig, messages: list[ChatMessage]) -> li
     if model.tool_format is None:
         text = f"the routers' entry of model={model.name!r} has no tool_format, so it supports no tool messages"
         raise RequestError("invalid", text, "messages")
+    if (call_count := sum(len(message.tool_calls or ()) for message in messages)) > MAX_CALL_COUNT:
+        raise RequestError("too_large", f"the messages' {call_count=} exceeds {MAX_CALL_COUNT}", "messages")
     converted_messages = []
     for message in messages:
         if (message.role == "tool") == (message.tool_call_id is None):
@@ -181,6 +184,11 @@ def _convert_call_id(call_id: str) -> str:
     return call_id if _TEMPLATE_CALL_ID.fullmatch(call_id) else hashlib.sha256(call_id.encode()).hexdigest()[:9]
 
 
+def _check_tool_count(tools: list[Tool], parameter: str) -> None:
+    if len(tools) > MAX_TOOL_COUNT:
+        raise RequestError("invalid", f"tool_count={len(tools)} in {parameter} exceeds {MAX_TOOL_COUNT}", parameter)
+
+
 def _get_schema(output_format: OutputFormat | None, parameter: str) -> SchemaSource | None:
     if output_format is None or output_format.type == "text":
         return None
@@ -192,7 +200,7 @@ def _get_schema(output_format: OutputFormat | None, parameter: str) -> SchemaSou
 
 
 def _minify_schema(schema: Raw) -> bytes:
-    return b"" if schema == _NULL else msgspec.json.format(schema, indent=-1)
+    return b"" if not schema or schema == _NULL else msgspec.json.format(schema, indent=-1)
 
 
 def _parse_tool_choice(choice: str | ToolChoice | None) -> tuple[bool, list[str] | None]:
@@ -204,4 +212,5 @@ def _parse_tool_choice(choice: str | ToolChoice | None) -> tuple[bool, list[str]
     if choice.type != "allowed_tools":
         raise RequestError("invalid", "the type of tool_choice must be function or allowed_tools", "tool_choice")
     selection = choice.allowed_tools or choice
+    _check_tool_count(selection.tools, "tool_choice")
     return selection.mode == "required", [(tool.function or tool).name for tool in selection.tools]

@@ -171,7 +171,8 @@ class ParsedRequest:
     ) -> CallFormat | None:
         """Add the grammar and the tools, or raise RequestError. It precedes `apply_model`."""
         request, new_stream, constraints = self._generation_request, self.new_stream, self._constraints
-        if request.messages and has_tool_messages(request.messages):
+        # `apply_model` refuses more messages.
+        if request.messages and len(request.messages) <= MAX_MESSAGE_COUNT and has_tool_messages(request.messages):
             self.replace_messages(convert_tool_messages(model, request.messages))
             new_stream.required_capability = GRAMMAR
         if constraints is None or (task := constraints.apply_model(model, reasoning)) is None:

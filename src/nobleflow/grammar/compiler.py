@@ -1,11 +1,11 @@
 """Builds a request's grammar, or says why no worker could follow it. It runs in a process that may crash."""
 
 import json
-import re
 import time
 from random import Random
 from typing import Any
 
+from nobleflow.grammar.keywords import find_inexact_keywords, list_subschemas, remove_unsupported_keywords
 from nobleflow.grammar.matcher import create_matcher, describe_error, list_allowed_bytes
 from nobleflow.grammar.messages import Compilation, CompileGrammar, SchemaSource
 from nobleflow.protocol.grammars import CallableTool, CallOptions, build_grammar, build_value_grammar
@@ -15,7 +15,6 @@ MAX_SCHEMA_DEPTH = 64
 MAX_REFERENCE_TARGETS = 256
 _EXPENSIVE_SECONDS = 0.025
 _TRIAL_BYTE_COUNT = 48
-_LOOKAROUND = re.compile(r"\(\?<?[=!]")
 
 
 class _SchemaError(Exception):
@@ -42,7 +41,7 @@ def compile_grammar(request: CompileGrammar) -> Compilation:
 
 def _load_schema(source: SchemaSource) -> dict[str, Any]:
     try:
-        schema = json.loads(source.text, object_hook=None if source.is_strict else _remove_lookaround)
+        schema = json.loads(source.text)
     except RecursionError:
         raise _SchemaError(source, f"its depth exceeds {MAX_SCHEMA_DEPTH}") from None
     except ValueError as error:
@@ -52,15 +51,18 @@ def _load_schema(source: SchemaSource) -> dict[str, Any]:
     if source.tool_name and schema.setdefault("type", "object") != "object":
         raise _SchemaError(source, "its type must be object")
     _check_structure(source, schema)
-    _try_schema(source, schema)
+    for node in list_subschemas(schema):
+        for keyword, cause in find_inexact_keywords(node).items():
+            if source.is_strict:
+                raise _SchemaError(source, cause)
+            del node[keyword]
+    if (error_text := _try_schema(source, schema)) and not source.is_strict:
+        for node in list_subschemas(schema):
+            remove_unsupported_keywords(node)
+        error_text = _try_schema(source, schema)
+    if error_text:
+        raise _SchemaError(source, error_text)
     return schema
-
-
-def _remove_lookaround(node: dict[str, Any]) -> dict[str, Any]:
-    """llguidance refuses such a pattern even when it is lenient, and Zod writes one for each e-mail address."""
-    if isinstance(pattern := node.get("pattern"), str) and _LOOKAROUND.search(pattern):
-        del node["pattern"]
-    return node
 
 
 def _check_structure(source: SchemaSource, schema: dict[str, Any]) -> None:
@@ -76,13 +78,12 @@ def _check_structure(source: SchemaSource, schema: dict[str, Any]) -> None:
         raise _SchemaError(source, f"it has {len(targets)} different values of $ref, over {MAX_REFERENCE_TARGETS}")
 
 
-def _try_schema(source: SchemaSource, schema: dict[str, Any]) -> None:
-    """Write the start of a random value, because llguidance does much of its work only then."""
+def _try_schema(source: SchemaSource, schema: dict[str, Any]) -> str:
+    """Write the start of a random value, because llguidance does much of its work only then. Return any error."""
     matcher, random = create_matcher(build_value_grammar(schema, is_strict=source.is_strict)), Random(0)
     for _ in range(_TRIAL_BYTE_COUNT):
         if not (allowed_bytes := list_allowed_bytes(matcher)):
             break
         matcher.consume_token(random.choice(allowed_bytes))
-    if matcher.is_error():
-        cause = describe_error(matcher)
-        raise _SchemaError(source, "no value fits it" if cause.startswith("NoExtension") else cause)
+    cause = describe_error(matcher)
+    return "no value fits it" if cause.startswith("NoExtension") else cause
