@@ -132,7 +132,7 @@ async def test_promises_hold_for_hedging_chat_clients_over_tls_among_misbehaving
 
 
 def write_conversation_workload(path, api):
-    """`mixed-faults` with every field for conversations, caches, priority and reused connections.
+    """`mixed-faults` with every field for conversations, caches, priority, grammars and reused connections.
 
     Routers place native turns without affinity, so those get a fleet of six, in which many meet their last worker.
     """
@@ -141,7 +141,8 @@ def write_conversation_workload(path, api):
         text = text.partition("[[faults]]")[0].replace("count = 8000", "count = 600").replace("0, 2000]]", "0, 500]]")
     for old, new in {
         "[wallets]": CONVERSATIONS_TABLE + "[wallets]",
-        "[clients]": "[clients]\nrouter_choice = 'wallet_hash'\nconnection_reuse_share = 0.5\npriority_share = 0.2",
+        "[clients]": "[clients]\nrouter_choice = 'wallet_hash'\nconnection_reuse_share = 0.5\npriority_share = 0.2"
+        "\nconstrained_share = 0.3",
         "[fleet]": "[fleet]\nextra_sequences = 2\ncache = { save_tokens_per_s = 2e4, restore_tokens_per_s = 4e4 }",
         "slots = 4,": "slots = 4, cache_tokens = 20_000,",
     }.items():
