@@ -70,11 +70,13 @@ async def show_crashes(llama: LlamaCluster, call: Callable[..., Awaitable[Parsed
     async with openai.AsyncOpenAI(
         api_key=wallet.api_key, http_client=create_async_http_client(cluster.router_urls)
     ) as sdk:
+        old_connections = set(psutil.Process().net_connections())
         answer = asyncio.ensure_future(call(sdk))
         worker = cluster.get_node(await wait_for_calls(llama, list(llama.servers), random.randint(6, 14)))
         await cluster.kill([worker])
         await wait_for_calls(llama, list(llama.servers.keys() - {worker.node_id}), random.randint(6, 10))
-        ports = {connection.raddr.port for connection in psutil.Process().net_connections() if connection.raddr}
+        new_connections = set(psutil.Process().net_connections()) - old_connections
+        ports = {item.raddr.port for item in new_connections if item.status == psutil.CONN_ESTABLISHED}
         [router] = [router for router in cluster.routers if int(router.url.rpartition(":")[2]) in ports]
         assert not answer.done(), "the answer ended before the router's crash"
         await cluster.kill([router])
