@@ -21,7 +21,7 @@ from nobleflow.client import AsyncClient
 from nobleflow.localcluster import PortAllocator
 
 WORKER_COUNT = 3
-TURN_WORD_COUNTS = (1000, 30, 30)
+TURN_WORD_COUNTS = (1500, 30, 70)
 OTHER_WORD_COUNT = 150
 WORDS = ["tide", "moon", "sea", "boat", "wind", "rain", "stone", "river", "the", "and", "over", "turns"]
 
@@ -69,15 +69,26 @@ async def use_worker(llama: LlamaCluster, url: str, worker_id: str) -> None:
         worker_ids.append((await ask(url, wallet.api_key, [], OTHER_WORD_COUNT))[0])
 
 
+async def show_deletion(llama: LlamaCluster, url: str, directory: Path) -> None:
+    api_key = llama.cluster.api_key
+    async with AsyncOpenAI(base_url=f"{url}/v1", api_key=api_key) as sdk, AsyncClient([url], api_key) as client:
+        response = await sdk.responses.create(model=MODEL, input=" ".join(WORDS * 25), max_output_tokens=16)
+        await use_worker(llama, url, (await client.get_assignments(response.id))[-1].worker_id)
+        files, start_time = set(directory.iterdir()), time.monotonic()
+        await sdk.responses.delete(response.id)
+        async with asyncio.timeout(10):
+            while not (deleted_files := files - set(directory.iterdir())):
+                await asyncio.sleep(0.01)
+    print(
+        f"deleting a response removed {len(deleted_files)} of {len(files)} files in {time.monotonic() - start_time:.2f} s"
+    )
+
+
 async def show_conversation(command: list[str], uses_host_memory: bool) -> None:
     print(f"With {uses_host_memory=}:")
     async with AsyncExitStack() as resources:
-        if uses_host_memory:
-            command = [
-                *command,
-                "--slot-save-path",
-                resources.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")),
-            ]
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        command = [*command, "--slot-save-path", str(directory)] if uses_host_memory else command
         llama = await resources.enter_async_context(
             run_llama_cluster([*command, "--parallel", "1"], WORKER_COUNT, spreads_workers=True)
         )
@@ -89,6 +100,8 @@ async def show_conversation(command: list[str], uses_host_memory: bool) -> None:
                 await use_worker(llama, url, worker_id)
             worker_id, seconds, cached = await ask(url, llama.cluster.api_key, messages, word_count)
             print(f"turn {turn} on {worker_id}: first token after {seconds:.2f} s, {cached} tokens cached", flush=True)
+        if uses_host_memory:
+            await show_deletion(llama, url, directory)
 
 
 if __name__ == "__main__":
