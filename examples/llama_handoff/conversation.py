@@ -79,9 +79,8 @@ async def show_deletion(llama: LlamaCluster, url: str, directory: Path) -> None:
         async with asyncio.timeout(10):
             while not (deleted_files := files - set(directory.iterdir())):
                 await asyncio.sleep(0.01)
-    print(
-        f"deleting a response removed {len(deleted_files)} of {len(files)} files in {time.monotonic() - start_time:.2f} s"
-    )
+        seconds = time.monotonic() - start_time
+    print(f"deleting a response removed {len(deleted_files)} of {len(files)} files in {seconds:.2f} s")
 
 
 async def show_conversation(command: list[str], uses_host_memory: bool) -> None:

@@ -119,3 +119,30 @@ async def test_unusable_schemas_and_a_hung_matcher_cost_only_their_jobs(start_se
     router.start_job("costly", request=GenerationRequest(prompt_token_ids=[100], grammar=JSON_OBJECT_GRAMMAR))
     await wait_until(lambda: router.list_frames(Refused)[-1].receipt == "costly")
     assert not router.list_runs("costly")
+
+
+async def test_call_follows_reasoning_whose_end_marker_is_a_control_token(start_server, start_worker, tmp_path):
+    template = HERMES_TEMPLATE.replace(
+        "+ message.content }}",
+        "}}{% if message.reasoning_content %}<think>{{ message.reasoning_content }}</think>{% endif %}"
+        "{{ message.content }}",
+    )
+    model_file = write_model(
+        tmp_path / "reasoning.gguf",
+        metadata={"tokenizer.chat_template": template},
+        written_bytes=[*b"xyz", 257],  # The last one is the first of `control_tokens`.
+        control_tokens=["</think>", "<think>"],
+    )
+    server = await start_server(model=model_file)
+    entry, router = await server.export_entry(tmp_path), await start_worker(server)
+    calls = CallOptions(entry.tool_format, [CallableTool("f", SCHEMA)], is_required=True, allows_parallel_calls=False)
+    grammar = build_grammar(None, calls, entry.reasoning)
+    request = GenerationRequest([ChatMessage("user", "Hi")], grammar=grammar, seed=1, temperature=5, min_p=0, top_p=1)
+    router.start_job("call", request=request, prefix=[261], max_tokens=400)
+
+    token_ids, finish_reason = await wait_for_answer(router, "call")
+
+    vocabulary = read_model_vocabulary(entry)
+    _, _, content = b"".join(get_token_bytes(vocabulary, id_) for id_ in token_ids).partition(b"</think>")
+    assert content.strip() == b'<tool_call>\n{"name": "f", "arguments": {"port": "Brest"}}\n</tool_call>'
+    assert finish_reason == "stop" and 260 in token_ids
