@@ -43,12 +43,6 @@ a swap of two neighbors moves both intervals. Gumbel noise belongs to a token, a
 So equality is exact only without rounding, as in the tests' F32 model. Validity does not depend on it. Seeded plain text keeps the server's draw, because workers of 0.5.0 use that, and
 one seed would otherwise give two answers in one fleet.
 
-## What schemas and tools still need from the routers
+## Schemas and tools
 
-1. **The leader must verify tokens before it journals them,** with the same matcher. Today a dishonest worker's invalid token reaches the client, and every replacement then refuses the prefix.
-2. **Compile a schema in a child process,** with limits on its size, its `$ref` count and the time, and answer 400 with the cause. A chain of 2,000 `$ref` crashes llguidance.
-   `prepare` then carries the grammar, under a new capability, and `JsonObjectMatcher` takes it as a parameter. A grammar that may end at several points also needs the stop tokens in its mask.
-3. **Tools** need a tool format in the model's entry, tool messages in `GenerationRequest` and in the fingerprint's samples, and a parser that derives deltas and call ids from the journal alone.
-4. **Reasoning before the JSON** needs the model's markers in the grammar.
-5. **Simulated workers** must write output that fits, so that `dev`, the benchmark and the checker cover it. They declare no capability today.
-6. The native API has no field for the format, and a Responses object does not repeat `text.format`.
+[Another entry](structured-output.md) has the routers' part: one grammar for each request, and the verification of its tokens.

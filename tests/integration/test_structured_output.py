@@ -5,8 +5,10 @@ import contextlib
 from random import Random
 
 import openai
+import psutil
 
 from nobleflow.client.openai import create_async_http_client
+from nobleflow.localcluster.process_tree import list_processes
 from nobleflow.protocol.ledger import ListReceipts
 from tests.support.integration.agent_frameworks import CREW_SIZE, JAVASCRIPT_APPLICATIONS, PYTHON_APPLICATIONS
 from tests.support.integration.probe import Probe, ProbeFactory
@@ -14,7 +16,7 @@ from tests.support.javascript import stream_script
 from tests.support.waiting import wait_until
 
 SLOW_WORKER = {"slots": 16, "decode_tokens_per_second": 12}
-"""An answer would take over a minute, so every application is still in its first one at both crashes."""
+"""An answer would take about two minutes, so every application is still in its first one at all crashes."""
 FAST_WORKER = {"slots": 16, "decode_tokens_per_second": 300}
 
 
@@ -24,6 +26,23 @@ async def run_python_application(application, probe: Probe) -> int:
     options = {"api_key": probe.wallet.api_key, "base_url": f"{cluster.router_urls[0]}/v1", "http_client": http_client}
     async with openai.AsyncOpenAI(**options) as client:
         return await application(client, cluster.model, http_client)
+
+
+def kill_grammar_processes(routers) -> int:
+    """Return how many there were, with the fork servers."""
+    processes = [process for router in routers for process in list_processes(router.pid)]
+    processes = [process for process in processes if "nobleflow.grammar.server" in read_command(process)]
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    return len(processes)
+
+
+def read_command(process: psutil.Process) -> list[str]:
+    try:
+        return process.cmdline()
+    except psutil.NoSuchProcess:
+        return []
 
 
 async def test_frameworks_survive_both_crashes(start_probe: ProbeFactory) -> None:
@@ -68,6 +87,8 @@ async def test_frameworks_survive_both_crashes(start_probe: ProbeFactory) -> Non
         await asyncio.gather(*(wait_for_new_tokens(receipt, random.randint(1, 20)) for receipt in receipts))
         await cluster.kill([cluster.routers[0]])
         await asyncio.gather(*(wait_for_new_tokens(receipt, random.randint(1, 20)) for receipt in receipts))
+        assert kill_grammar_processes(cluster.routers[1:]) >= 2
+        await asyncio.gather(*(wait_for_new_tokens(receipt, 2) for receipt in receipts))
         for options in (SLOW_WORKER, FAST_WORKER):
             previous_worker = cluster.workers[-1]
             await cluster.add_worker([1], options)

@@ -47,7 +47,8 @@ class GrammarCompiler:
         try:
             async with asyncio.timeout(MAX_WAIT_SECONDS) as timeout, lock, self._semaphore:
                 timeout.reschedule(None)
-                if (result := self._results.get(digest)) is None and (result := await self._run_process(request)):
+                result = self._results.get(digest) or await self._run_process(request)
+                if result and result is not _TOO_COMPLEX:  # Something else may have killed that process.
                     self._store_result(digest, result)
                 return result
         except TimeoutError:

@@ -43,7 +43,10 @@ def build_request(runs, opened=()):
 
 
 @pytest.fixture
-def server():
+def server(monkeypatch):
+    """Its processes have a low priority, so on a busy machine only their CPU time may be limited."""
+    monkeypatch.setattr("nobleflow.grammar.processes.REPLY_TIMEOUT_SECONDS", 280)
+    monkeypatch.setattr("nobleflow.api.grammar_compiler.MAX_WAIT_SECONDS", 280)
     server = ForkServer()
     yield server
     server.stop_server()
