@@ -23,6 +23,8 @@ class TokenMask:
         """The answer may finish with `stop` here. The model's stop tokens are not among the allowed ones."""
         bits &= (1 << vocabulary_size) - 1
         self.allowed_count = bits.bit_count()
+        self.is_open = 2 * self.allowed_count > vocabulary_size
+        """As in free text or a string."""
         self._bitmap = bits.to_bytes((vocabulary_size + 7) // 8, "little")
 
     def allows_token(self, token_id: int) -> bool:
@@ -64,11 +66,19 @@ class GrammarMatcher:
 
     def compute_mask(self, answer_token_ids: list[int]) -> TokenMask:
         """The mask is empty if the answer is complete. Extending the previous call's answer costs only the new ids."""
-        if answer_token_ids[: len(self._token_ids)] != self._token_ids:
-            self._matcher, self._token_ids = LLMatcher(self._tokenizer, self._grammar, log_level=0), []
-        self._matcher.consume_tokens(answer_token_ids[len(self._token_ids) :])
-        self._token_ids = answer_token_ids
+        self._consume_answer(answer_token_ids)
         bitmap = self._matcher.compute_bitmask()
         if self._matcher.is_error():  # Its message would quote the answer.
             raise InvalidPrefixError(f"the grammar does not allow an answer of {len(answer_token_ids)} tokens")
         return TokenMask(bitmap, self._tokenizer.vocab_size - 1)
+
+    def count_allowed_tokens(self, answer_token_ids: list[int], next_token_ids: list[int]) -> int:
+        """Return the length of the longest start of `next_token_ids` that may follow the answer."""
+        self._consume_answer(answer_token_ids)
+        return self._matcher.validate_tokens(next_token_ids)
+
+    def _consume_answer(self, answer_token_ids: list[int]) -> None:
+        if answer_token_ids[: len(self._token_ids)] != self._token_ids:
+            self._matcher, self._token_ids = LLMatcher(self._tokenizer, self._grammar, log_level=0), []
+        self._matcher.consume_tokens(answer_token_ids[len(self._token_ids) :])
+        self._token_ids = answer_token_ids

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
 
 from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, TokenMask, create_tokenizer
 
@@ -18,6 +19,18 @@ MASK_TIMEOUT_SECONDS = 20.0
 """It includes the start of the process."""
 CPU_SECONDS_PER_ANSWER, CPU_SECONDS_PER_TOKEN = 2.0, 0.01
 """An answer's budget. A usual mask takes 0.1 ms, but nested repetitions in a pattern make each slower than the last."""
+
+
+_Reply = tuple[int, TokenMask]
+"""How many tokens of a draft are allowed, and the mask after them."""
+
+
+class Draft(NamedTuple):
+    """Tokens that were sampled without a mask."""
+
+    answer_token_ids: list[int]
+    token_ids: list[int]
+    handle_reply: Callable[[int, TokenMask], None]
 
 
 class _MatcherProcess:
@@ -36,22 +49,24 @@ class _MatcherProcess:
     def is_running(self) -> bool:
         return self._process.poll() is None
 
-    async def compute_mask(self, grammar: str | None, answer_token_ids: list[int]) -> TokenMask | None:
+    async def compute_mask(
+        self, grammar: str | None, answer_token_ids: list[int], draft_token_ids: list[int]
+    ) -> _Reply | None:
         """A `grammar` of None is that of the previous call. Return None after any failure."""
         await self._start
         max_cpu_seconds = CPU_SECONDS_PER_ANSWER + CPU_SECONDS_PER_TOKEN * len(answer_token_ids)
-        message = pickle.dumps((grammar, answer_token_ids, max_cpu_seconds))
+        message = pickle.dumps((grammar, answer_token_ids, draft_token_ids, max_cpu_seconds))
         return await asyncio.to_thread(self._exchange_message, message)
 
-    def _exchange_message(self, message: bytes) -> TokenMask | None:
+    def _exchange_message(self, message: bytes) -> _Reply | None:
         assert self._process.stdin and self._process.stdout
         try:
             self._process.stdin.write(message)
             self._process.stdin.flush()
-            mask: TokenMask | None = pickle.load(self._process.stdout)
+            reply: _Reply | None = pickle.load(self._process.stdout)
         except (OSError, ValueError, EOFError, pickle.UnpicklingError):
             return None
-        return mask
+        return reply
 
     def kill(self) -> None:
         with contextlib.suppress(OSError), self._process:
@@ -98,6 +113,11 @@ class BackgroundMatcher:
         self._process: _MatcherProcess | None = None
         self._task: asyncio.Task[None] | None = None
         self._result: tuple[list[int], TokenMask] | None = None
+        self._draft: Draft | None = None
+
+    def add_draft(self, draft: Draft) -> None:
+        """The next request verifies it, unless that is for another answer."""
+        self._draft, self._result = draft, None
 
     def get_mask(self, answer_token_ids: list[int]) -> TokenMask | None:
         return self._result[1] if self._result and self._result[0] == answer_token_ids else None
@@ -106,22 +126,28 @@ class BackgroundMatcher:
         """Return the new computation, unless the mask is ready or another computation is still running."""
         if self._task or self.get_mask(answer_token_ids):
             return None
-        self._task = asyncio.create_task(self._compute_mask(answer_token_ids))
+        draft = self._draft if self._draft and self._draft.answer_token_ids == answer_token_ids else None
+        self._task, self._draft = asyncio.create_task(self._compute_mask(answer_token_ids, draft)), None
         return self._task
 
-    async def _compute_mask(self, answer_token_ids: list[int]) -> None:
-        mask = None
+    async def _compute_mask(self, answer_token_ids: list[int], draft: Draft | None) -> None:
+        reply, draft_token_ids = None, draft.token_ids if draft else []
         with contextlib.suppress(OSError, TimeoutError):
             grammar = None if self._process else self._grammar
             self._process = self._process or self._pool.acquire_process()
             async with asyncio.timeout(MASK_TIMEOUT_SECONDS):
-                mask = await self._process.compute_mask(grammar, answer_token_ids)
-        if mask is None:
+                reply = await self._process.compute_mask(grammar, answer_token_ids, draft_token_ids)
+        self._task = None
+        if reply is None:
             self._kill_process()
-        elif self._result:  # After the first token, because a starting process competes for the CPU.
-            self._pool.start()
-        self._task, self._result = None, (answer_token_ids, mask) if mask else None
-        self._handle_result(mask is not None)
+        else:
+            if self._result:  # After the first token, because a starting process competes for the CPU.
+                self._pool.start()
+            allowed_count, mask = reply
+            self._result = answer_token_ids + draft_token_ids[:allowed_count], mask
+            if draft:
+                draft.handle_reply(allowed_count, mask)
+        self._handle_result(reply is not None)
 
     def _kill_process(self) -> None:
         if self._process:
@@ -144,14 +170,15 @@ def _serve_masks() -> None:
     """The worker finishes its answers after Ctrl-C or SIGTERM, which this process may get too."""
     for name in ("SIGINT", "SIGTERM", "SIGBREAK"):
         signal.signal(getattr(signal, name, signal.SIGINT), signal.SIG_IGN)
-    tokenizer, mask = create_tokenizer(*pickle.load(sys.stdin.buffer)), None
+    tokenizer, reply = create_tokenizer(*pickle.load(sys.stdin.buffer)), None
     while True:
-        pickle.dump(mask, sys.stdout.buffer)
+        pickle.dump(reply, sys.stdout.buffer)
         sys.stdout.buffer.flush()
-        grammar, answer_token_ids, max_cpu_seconds = pickle.load(sys.stdin.buffer)
+        grammar, answer_token_ids, draft_token_ids, max_cpu_seconds = pickle.load(sys.stdin.buffer)
         if grammar is not None:
             start_time, matcher = time.process_time(), GrammarMatcher(tokenizer, grammar)
-        mask = matcher.compute_mask(answer_token_ids)
+        allowed_count = matcher.count_allowed_tokens(answer_token_ids, draft_token_ids) if draft_token_ids else 0
+        reply = allowed_count, matcher.compute_mask(answer_token_ids + draft_token_ids[:allowed_count])
         if time.process_time() - start_time > max_cpu_seconds:
             return
 

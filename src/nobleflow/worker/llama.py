@@ -7,7 +7,6 @@ See journal/llama-server-continuation.md.
 
 import asyncio
 import time
-from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
 
@@ -16,37 +15,18 @@ import msgspec
 from nobleflow.protocol.worker import compute_tokenization_timeout
 from nobleflow.worker.context_cache import ContextCache
 from nobleflow.worker.grammar import TokenMask
-from nobleflow.worker.grammar_process import BackgroundMatcher, MatcherPool
+from nobleflow.worker.grammar_process import BackgroundMatcher, Draft, MatcherPool
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_candidates import CandidateSampler
 from nobleflow.worker.llama_client import END_OF_ANSWER, Completion, LlamaClient, LlamaRequestError, PromptTooLongError
-from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key, needs_single_tokens
-from nobleflow.worker.llama_slots import Slot, SlotTable
+from nobleflow.worker.llama_job import SlotJob
+from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key
+from nobleflow.worker.llama_slots import SlotTable
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, PREDICTION_MARGIN, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
 MASK_WAIT_SECONDS = 0.01
 """A step waits this long for the masks that the previous one has made necessary, and then runs without their jobs."""
-
-
-@dataclass(slots=True, eq=False)
-class _SlotJob:
-    """A job whose prompt is tokenized."""
-
-    job: Job
-    prompt_token_ids: list[int]
-    cache_scope: bytes
-    slot: Slot
-    has_left_slot: bool = False
-    sample: tuple[list[int], Completion] | None = None
-    """A context and the tokens that follow it. A prefill samples one, which saves a call when the job may decode."""
-
-    def get_context(self) -> list[int]:
-        return self.prompt_token_ids + self.job.prefix_token_ids + self.job.token_ids
-
-    @property
-    def needs_prefill(self) -> bool:
-        return self.job.prefill_position < self.job.context_token_count
 
 
 class LlamaGenerator:
@@ -73,7 +53,7 @@ class LlamaGenerator:
         self._predictor = predictor
         self._listener: GeneratorListener
         self._slots = slots
-        self._jobs: dict[Job, _SlotJob | None] = {}
+        self._jobs: dict[Job, SlotJob | None] = {}
         """Oldest first. The value is None until the job is accepted."""
         self._new_jobs: asyncio.Queue[Job] = asyncio.Queue()
         self._tokenizations: dict[Job, asyncio.Task[None]] = {}
@@ -85,6 +65,8 @@ class LlamaGenerator:
         """The client's `reply_count` when each job arrived."""
         self._stepping_jobs: list[Job] = []
         """The job that the running step prefills, or else those that it decodes."""
+        self._has_tokens = self._is_urgent = False
+        """What the next report has to announce."""
         self._has_work = asyncio.Event()
         slots.handle_operation = self._has_work.set
         self.limit_context(context_tokens, profile.model_fingerprint)
@@ -137,11 +119,11 @@ class LlamaGenerator:
         if self._update_progress(state):
             self.step_count += 1
             self._listener.handle_step(True, True)
-        if self._count_remaining_tokens(state) > 0:
+        if state.count_remaining_tokens() > 0:
             self._request_mask(job)
         self._has_work.set()
 
-    def _release_resources(self, job: Job, state: _SlotJob | None) -> None:
+    def _release_resources(self, job: Job, state: SlotJob | None) -> None:
         if matcher := self._matchers.pop(job, None):
             matcher.release_process()
         if state and not state.has_left_slot:
@@ -239,31 +221,30 @@ class LlamaGenerator:
         if not 0 < job.prompt_token_count < self._context_tokens:
             self._listener.handle_job_failed(job, "invalid_prompt")
             return
+        max_token_count = min(job.prompt_token_count + job.max_tokens, self._context_tokens)
         slot = self._slots.acquire_slot(
             job,
             prompt_token_ids + job.prefix_token_ids,
-            min(job.prompt_token_count + job.max_tokens, self._context_tokens),
+            max_token_count,
             is_decoding=any(other.decodes and not other.finish_reason for other in self._jobs if self._jobs[other]),
         )
         if slot is None:
             self._listener.handle_job_failed(job, "full")
             return
-        self._jobs[job] = _SlotJob(job, prompt_token_ids, job.cache_scope or job.receipt.encode(), slot)
+        self._jobs[job] = SlotJob(job, prompt_token_ids, job.cache_scope or job.receipt.encode(), slot, max_token_count)
         self._listener.handle_job_accepted(job)
         self.update_job(job)
 
-    def _list_unfinished_jobs(self) -> list[_SlotJob]:
-        return [state for state in self._jobs.values() if state and self._count_remaining_tokens(state) > 0]
+    def _list_unfinished_jobs(self) -> list[SlotJob]:
+        return [state for state in self._jobs.values() if state and state.count_remaining_tokens() > 0]
 
     async def _run_steps(self) -> None:
-        has_tokens = is_urgent = False
         while True:
             self._has_work.clear()
             if masks := list(filter(None, (self._request_mask(state.job) for state in self._list_unfinished_jobs()))):
                 await asyncio.wait(masks, timeout=MASK_WAIT_SECONDS)
             if self._slots.has_operations:
-                await self._run_slot_operations(has_tokens, is_urgent)
-                has_tokens = is_urgent = True
+                await self._run_slot_operations()
                 continue
             states = [
                 state
@@ -275,44 +256,52 @@ class LlamaGenerator:
             prefilling = min(waiting, key=lambda state: state.job.is_standby, default=None)
             if not decoding and prefilling is None:
                 self.step_end_time = 0.0
-                self._listener.handle_step(has_tokens, is_urgent)
-                has_tokens = is_urgent = False
+                self._report_step()
                 await self._has_work.wait()
                 continue
             has_new_job = any(not state.job.token_ids for state in decoding)
-            await self._run_step(decoding, prefilling, has_tokens, is_urgent)
-            has_tokens = True
-            is_urgent = has_new_job or prefilling is not None or any(state.job.finish_reason for state in decoding)
+            await self._run_step(decoding, prefilling)
+            self._has_tokens = True
+            self._is_urgent |= (
+                has_new_job or prefilling is not None or any(state.job.finish_reason for state in decoding)
+            )
 
-    def _announce_step(self, predicted_seconds: float, has_tokens: bool, is_urgent: bool) -> None:
+    def _report_step(self) -> None:
+        has_tokens, is_urgent = self._has_tokens, self._is_urgent
+        self._has_tokens = self._is_urgent = False
+        self._listener.handle_step(has_tokens, is_urgent)
+
+    def _announce_step(self, predicted_seconds: float) -> None:
+        """The previous step is reported with this one's prediction."""
         self.step_count += 1
         self.predicted_step_seconds = predicted_seconds
         self.step_end_time = time.monotonic() + predicted_seconds
-        self._listener.handle_step(has_tokens, is_urgent)
+        self._report_step()
 
-    async def _run_slot_operations(self, has_tokens: bool, is_urgent: bool) -> None:
+    async def _run_slot_operations(self) -> None:
         """They block the server, so they are a step."""
         seconds = self._slots.predict_queued_seconds()
-        self._announce_step(PREDICTION_MARGIN * (seconds + self._predictor.decode_seconds), has_tokens, is_urgent)
+        self._announce_step(PREDICTION_MARGIN * (seconds + self._predictor.decode_seconds))
         await self._slots.run_operations()
         self.predicted_step_seconds = 0.0
         self.step_count += 1
         for state in filter(None, list(self._jobs.values())):
             self._update_progress(state)
+        self._has_tokens = self._is_urgent = True
 
-    async def _run_step(
-        self, decoding: list[_SlotJob], prefilling: _SlotJob | None, has_tokens: bool, is_urgent: bool
-    ) -> None:
-        """`has_tokens` and `is_urgent` describe the previous step, which is reported with this one's prediction."""
+    async def _run_step(self, decoding: list[SlotJob], prefilling: SlotJob | None) -> None:
         chunk = self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0)
-        step = Step(len(decoding), chunk, any(needs_single_tokens(state.job.request) for state in decoding))
-        self._announce_step(self._predictor.predict_upper_bound(step), has_tokens, is_urgent or prefilling is not None)
+        step = Step(
+            len(decoding), chunk, any(state.needs_single_tokens(self._get_mask(state.job)) for state in decoding)
+        )
+        self._is_urgent |= prefilling is not None
+        self._announce_step(self._predictor.predict_upper_bound(step))
         start_time = time.perf_counter()  # On Windows before Python 3.13, time.monotonic() advances in 16 ms steps.
         self._stepping_jobs = [prefilling.job] if prefilling else [state.job for state in decoding]
         async with asyncio.TaskGroup() as tasks:
             for state in decoding:
                 # A job's first token is not delayed by the rest of a step's tokens.
-                token_count = min(step.token_count if state.job.token_ids else 1, self._count_remaining_tokens(state))
+                token_count = min(step.token_count if state.job.token_ids else 1, state.count_remaining_tokens())
                 tasks.create_task(self._advance_job(state, state.get_context(), token_count, self._get_mask(state.job)))
             if prefilling is not None:
                 is_last_chunk = step.chunk.stop == prefilling.job.context_token_count and not prefilling.job.token_ids
@@ -329,7 +318,7 @@ class LlamaGenerator:
         positions = range(job.prefill_position, job.context_token_count)
         return self._predictor.plan_chunk(positions, decoding_job_count, max_seconds)
 
-    async def _advance_job(self, state: _SlotJob, context: list[int], token_count: int, mask: TokenMask | None) -> None:
+    async def _advance_job(self, state: SlotJob, context: list[int], token_count: int, mask: TokenMask | None) -> None:
         """Extend the slot's cache to `context` and sample. Meanwhile the job may get another prefix, or be removed."""
         job, offset = state.job, len(context) - state.job.prompt_token_count
         if state.has_left_slot:
@@ -337,9 +326,10 @@ class LlamaGenerator:
         settings = self._sampler.build_settings(job.request, offset)
         complete = partial(self._slots.complete, state.slot, state.cache_scope, context, token_count)
         try:
-            if mask is None:
+            if mask is None or token_count > 1:
                 completion = await complete(settings)
             elif mask.allowed_count:
+                state.open_mask_count = state.open_mask_count + 1 if mask.is_open else 0
                 draw_key = build_draw_key(job.request, offset)
                 completion = await self._candidate_sampler.sample_token(complete, settings, context, mask, draw_key)
             else:  # The answer is complete.
@@ -351,9 +341,24 @@ class LlamaGenerator:
             if job in self._jobs:
                 self._fail_job(job, error)
             return
-        state.sample = (context, completion) if mask or job.request.grammar is None else None
-        if job in self._jobs:
-            self._update_progress(state)
+        if state.has_left_slot:
+            return
+        if mask and token_count > 1:
+            answer_token_ids, accept_draft = (
+                context[job.prompt_token_count :],
+                partial(self._accept_draft, state, context, completion),
+            )
+            self._matchers[job].add_draft(Draft(answer_token_ids, completion.answer_token_ids, accept_draft))
+        elif mask or job.request.grammar is None:
+            state.sample = context, completion
+        self._update_progress(state)
+
+    def _accept_draft(
+        self, state: SlotJob, context: list[int], completion: Completion, allowed_count: int, mask: TokenMask
+    ) -> None:
+        state.accept_draft(context, completion, allowed_count, mask)
+        self._has_tokens |= self._update_progress(state)
+        self._is_urgent |= state.job.finish_reason is not None
 
     def _fail_job(self, job: Job, error: LlamaRequestError) -> None:
         if error.status != HTTPStatus.BAD_REQUEST:
@@ -363,35 +368,9 @@ class LlamaGenerator:
         else:
             self._listener.handle_job_failed(job, "invalid_prompt")
 
-    def _count_remaining_tokens(self, state: _SlotJob) -> int:
-        job = state.job
-        limit = min(job.prompt_token_count + job.max_tokens, self._context_tokens)
-        return 0 if job.finish_reason else limit - job.context_token_count - len(job.token_ids)
-
-    def _update_progress(self, state: _SlotJob) -> bool:
-        """Set the job's prefill position and, if it decodes, give it the sample. Return whether it has new output."""
-        has_output = not state.job.finish_reason and self._take_sample(state)
+    def _update_progress(self, state: SlotJob) -> bool:
+        """Return whether the job has new output."""
+        has_output = state.update_job()
         if not state.job.holds_slot:
             self._release_resources(state.job, state)
         return has_output
-
-    def _take_sample(self, state: _SlotJob) -> bool:
-        job, context = state.job, state.get_context()
-        is_at_limit = self._count_remaining_tokens(state) <= 0
-        if is_at_limit or not state.slot.queued_count:  # Otherwise the position is that of the coming restore.
-            cached_count = len(context) if is_at_limit else state.slot.count_cached_tokens(state.cache_scope, context)
-            job.prefill_position = min(cached_count, job.context_token_count)
-        if not job.decodes:
-            return False
-        if not is_at_limit:
-            if state.sample is None or state.sample[0] != context:
-                return False
-            completion, state.sample = state.sample[1], None
-            if completion.stop_type == "eos":
-                job.token_ids += completion.tokens[:-1]
-                job.finish_reason = "stop"
-                return True
-            job.token_ids += completion.tokens
-        if self._count_remaining_tokens(state) <= 0:
-            job.finish_reason = "length"
-        return True

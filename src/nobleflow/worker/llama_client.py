@@ -103,9 +103,12 @@ class Completion(Struct):
     stop_type: str
     timings: _Timings
 
+    @property
+    def answer_token_ids(self) -> list[int]:
+        return self.tokens[:-1] if self.stop_type == "eos" else self.tokens
+
 
 END_OF_ANSWER = Completion([0], "eos", _Timings(0))
-"""The last token of such a completion is not part of the answer."""
 
 
 class WeightedToken(Struct, rename={"probability": "prob"}):

@@ -65,10 +65,6 @@ def is_seeded(request: GenerationRequest) -> bool:
     return request.seed is not None and request.seed % (1 << 32) != RANDOM_SEED
 
 
-def needs_single_tokens(request: GenerationRequest) -> bool:
-    return is_seeded(request) or request.grammar is not None
-
-
 def get_default_options(metadata: Mapping[str, object]) -> dict[str, Any]:
     """Return the sampling options of a server that was started with none, from its model's GGUF metadata."""
     options = _BUILT_IN_OPTIONS | {name: metadata[key] for name, key in _METADATA_KEYS.items() if key in metadata}

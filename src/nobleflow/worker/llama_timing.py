@@ -25,7 +25,7 @@ class Step(NamedTuple):
     chunk: range
     """The positions of the prefill chunk; empty if there is none."""
     has_single_token_job: bool = False
-    """A seeded or masked job needs one call for each token. The others keep its pace, to be batched with it."""
+    """Such a job needs one call for each token. The others keep its pace, to be batched with it."""
 
     @property
     def token_count(self) -> int:

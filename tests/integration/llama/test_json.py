@@ -99,3 +99,33 @@ async def test_workers_draws_have_the_distribution_of_the_server_with_the_whole_
             counts.update((await sampler.sample_token(complete_once, settings, context, mask, b"%d" % index)).tokens)
         assert len(counts) > 1 and counts.keys() <= expected.keys()
         assert {token_id: counts[token_id] / 2000 for token_id in expected} == pytest.approx(expected, abs=0.035)
+
+
+@pytest.mark.parametrize("text_length", [100, 102])
+async def test_drafts_of_open_text_are_cut_where_the_grammar_narrows(
+    start_server, start_worker, monkeypatch, tmp_path, text_length
+):
+    """The model writes letters and its stop token, so it always violates the grammar's end, and ends too early."""
+    server = await start_server(model=write_model(tmp_path / "letters.gguf"))
+    router, token_counts, complete = await start_worker(server), [], server.client.complete
+
+    def count_and_complete(slot_index, context, token_count, *arguments):
+        token_counts.append(token_count)
+        return complete(slot_index, context, token_count, *arguments)
+
+    monkeypatch.setattr(server.client, "complete", count_and_complete)
+    grammar = f'%llguidance {{"no_forcing": true}}\nstart: /[^#]{{{text_length}}}/ "#1"'
+    for ignore_eos in (False, True):
+        expected_answer = await generate_answer(router, 200, grammar=grammar, temperature=0, seed=1)
+        assert set(token_counts) == {1} and expected_answer[0][text_length:] == "#1"
+        assert (
+            await generate_answer(router, 200, grammar=grammar, temperature=0, ignore_eos=ignore_eos) == expected_answer
+        )
+        assert 4 in token_counts
+        token_counts.clear()
+    parameters = {"temperature": 0, "presence_penalty": 2, "frequency_penalty": 2}
+    expected_answer = await generate_answer(router, 200, **parameters)
+    monkeypatch.setattr("nobleflow.worker.llama_job.MIN_OPEN_MASK_COUNT", 0)
+    free_text_grammar = '%llguidance {"no_forcing": true}\nstart: /[^#]*/'
+    assert await generate_answer(router, 200, grammar=free_text_grammar, **parameters) == expected_answer
+    assert expected_answer[1] == "stop" and len(expected_answer[0]) > 1
