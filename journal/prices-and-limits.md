@@ -33,6 +33,8 @@ The tables have no columns for any of this. A migration of every hourly table fo
 
 A refusal in the ledger costs a slot, a journal record and a row. So after one, the existing read of the wallet also returns the key, and the same function predicts the next ones. In the simulator, 600 requests against a limit of 30 a minute wrote fewer than 100 rows.
 
+With moderation, that prediction also precedes the call, or an empty wallet could make the operator pay for any number of them.
+
 A flag in the wallet says whether any of its keys has a limit, so other reservations look nothing up. Registering each key at its first use was rejected for that reason: with 10 million wallets, most reservations would load a page for it.
 
 **Wrong first design: debit `max_tokens` from the token bucket, and return the unused part.** The bucket refills while the streams are open, so a client could bank any amount in paused streams and have it all returned at once.
@@ -46,7 +48,7 @@ Now open streams hold tokens beside the bucket, as they hold credits beside the 
 | Reserve nothing, and allow a negative balance | It breaks a promise. |
 | **Reserve a quarter, and extend it ahead of the answer** | Chosen. Only wallets with less than four default answers are affected. |
 
-An extension needs no journal record. No token beyond the reservation is journaled, so a new leader starts from the committed tokens and asks again. The kernel needed no new field either: it already stops at the end of the context.
+No token beyond the reservation is journaled. The kernel needed no new field for that: it already stops at the end of the context.
 The price is that such a stream can wait for the ledger, which no other running stream does.
 
 The simulator found two mistakes.
@@ -54,7 +56,12 @@ The simulator found two mistakes.
 - The first version let an answer wait up to 2.75 s at the end of its reservation, for the credits of a request that had just been closed. Seed 12 of `faults` showed a stall of 1.2 s after the first token, without any fault. That wait is now before the acceptance again, and a refused extension ends the answer.
 - The kernel cut a run at the limit before it checked it, so the start of an invalid run was charged (2 of 500 seeds of `prices`). The end of the context had the same flaw. It now checks the whole run first.
 
-Two more of those seeds were the wait for an unreliable ledger, which the check of latency now accepts for the tokens beyond the first reservation.
+An independent test (run by a model) found two more.
+
+- Extensions had no journal record, because a new leader can start from the committed tokens and ask again. That is safe, but after a router's crash during an outage of the ledger, every extended stream stalled at once, below its reservation. `EXTEND` now records them.
+- An extension also raised the hold on the token rate, in a rich wallet to the whole default, so one answer locked its key. The two holds are now separate, and that on the rate never grows.
+
+Two more of the simulator's seeds were the wait for an unreliable ledger, which the check of latency now accepts for the tokens beyond the first reservation.
 
 ## Usage
 | Option | Verdict |

@@ -12,8 +12,9 @@ import pytest
 from nobleflow.protocol.credentials import sign_api_key
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.operations import call_api, send_request
-from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, build_done
+from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, build_done, build_refusal
 from tests.support.integration.scripted_worker import TOKEN_IDS_PER_WORKER
+from tests.support.moderation import serve_moderation
 from tests.support.waiting import wait_until
 
 CONFIG = """
@@ -185,3 +186,21 @@ async def test_only_a_known_key_is_revoked_without_allow_unknown(shared_probe: P
 
     assert (await stream.wait_for_end())["reason"] == "cancelled"
     assert [row["key_id"] for row in (await call_api(probe, "GET", path))["keys"]] == ["default"]
+
+
+async def test_refused_wallet_causes_no_further_moderation_calls(start_probe: ProbeFactory):
+    async with serve_moderation() as service:
+        options = {"moderation_url": service.url, "moderation_timeout_seconds": 5}
+        probe = await start_probe(worker_count=1, balance=0, router_options=options)
+
+        async def is_refused_without_call() -> bool:
+            call_count = len(service.inputs)
+            assert await probe.create_stream(5).wait_for_end() == build_refusal(402, "insufficient_balance")
+            return len(service.inputs) == call_count
+
+        await wait_until(is_refused_without_call)
+        await call_api(probe, "POST", f"/wallets/{probe.wallet.wallet_id}/deposits", {"deposit_id": "a", "amount": 5})
+        call_count = len(service.inputs)
+
+        assert await probe.create_stream(5).wait_for_end() == build_done(5)
+        assert len(service.inputs) > call_count

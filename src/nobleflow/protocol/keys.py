@@ -46,7 +46,7 @@ class KeyAccount(Struct, array_like=True, gc=False):
     """The part of `charged` whose receipts are deleted."""
     reserved: int = 0
     held_token_count: int = 0
-    """The prompts and the reserved tokens of the open streams. They enter `used_tokens` only as they settle."""
+    """For the open streams, by `count_required_tokens`. Their tokens enter `used_tokens` only as they settle."""
     used_requests: float = 0.0
     used_tokens: float = 0.0
     updated_at: float = 0.0

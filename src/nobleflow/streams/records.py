@@ -1,5 +1,7 @@
 """The records of a journal entry. This is a stored format: add fields only at the end, with defaults."""
 
+from typing import ClassVar
+
 import msgspec
 from msgspec import Struct
 
@@ -83,6 +85,14 @@ class Buffer(StreamRecord, tag=13):
     """A non-streaming repeat has joined a stream without a token, which is buffered from here on. Since format 4."""
 
 
+class Extend(StreamRecord, tag=14):
+    """The ledger has raised a partial reservation, so a new leader can continue that far without it."""
+
+    min_cluster_version: ClassVar[int] = 2
+
+    reserved_token_count: int
+
+
 class TextTokens(StreamRecord, tag=5):
     """Only in journal format 1."""
 
@@ -141,6 +151,7 @@ Record = (
     | Unread
     | Resume
     | Buffer
+    | Extend
     | TextTokens
     | Tokens
     | End

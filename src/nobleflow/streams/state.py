@@ -16,6 +16,7 @@ from nobleflow.streams.records import (
     Assign,
     Buffer,
     End,
+    Extend,
     Intent,
     Open,
     Record,
@@ -28,7 +29,7 @@ from nobleflow.streams.records import (
 )
 from nobleflow.streams.token_log import TokenLog, TokenView
 
-Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | End
+Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | Extend | End
 
 _REVOKED_CREDENTIAL_ID = "(revoked)"
 
@@ -89,6 +90,7 @@ class StreamState:
         "listener",
         "opening",
         "prompt_token_count",
+        "reserved_token_count",
         "token_log",
         "unread_seconds",
     )
@@ -100,6 +102,8 @@ class StreamState:
         """The records that a snapshot must replay, each after the token count at which it was applied."""
         self.info: StreamInfo | None = None
         self.accepted_at = 0.0
+        self.reserved_token_count = 0
+        """As in the last EXTEND, or else in ACCEPT."""
         self.is_acknowledged = self.is_closed_by_caller = self._is_resumed = False
         self.lacks_receipt = self.is_undelivered = False
         """As in the last UNREAD, and in END."""
@@ -124,11 +128,6 @@ class StreamState:
         return self.token_log.row.token_count
 
     @property
-    def reserved_token_count(self) -> int:
-        """As in ACCEPT."""
-        return next(record.reserved_token_count for _, record in self.history if type(record) is Accept)
-
-    @property
     def has_lent_slot(self) -> bool:
         return self._unread_at == (self.epoch, self.token_count)
 
@@ -151,7 +150,7 @@ class StreamState:
         summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
         summary.first_token_seconds = measure_first_token(self.token_log.row, self.accepted_at)
         summary.longest_stall = describe_longest_stall(self.token_log.row, self.assignments)
-        summary.is_payment_withheld = self.is_payee_revoked
+        summary.is_payment_withheld, summary.reserved_token_count = self.is_payee_revoked, self.reserved_token_count
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
             summary.is_payment_withheld |= settlement.format_4_is_payment_withheld
@@ -168,7 +167,7 @@ class StreamState:
         self.history.append((log.token_count, record))
         if type(record) is Accept:
             opening, request = self.opening, self.opening.request
-            self.accepted_at = record.accepted_at
+            self.accepted_at, self.reserved_token_count = record.accepted_at, record.reserved_token_count
             self.info = StreamInfo(
                 opening.receipt,
                 request.wallet_id,
@@ -218,7 +217,7 @@ class StreamState:
                 min(self.cached_token_count, self.prompt_token_count),
             )
         else:
-            self._apply_reader_record(record)
+            self._apply_repeatable_record(record)
 
     def replay_history(self, history: list[tuple[int, Transition]]) -> None:
         """Rebuild a new state whose `token_log` already holds all tokens."""
@@ -228,8 +227,8 @@ class StreamState:
             self.apply_record(record)
         self.token_log.row.token_count = token_count
 
-    def _apply_reader_record(self, record: Transition) -> None:
-        """ACKNOWLEDGE, UNREAD and RESUME can repeat without limit, and the last one of each decides."""
+    def _apply_repeatable_record(self, record: Transition) -> None:
+        """ACKNOWLEDGE, UNREAD, RESUME and EXTEND can repeat without limit, and the last one of each decides."""
         self.history[:-1] = [entry for entry in self.history[:-1] if type(entry[1]) is not type(record)]
         if type(record) is Unread:
             record_reader_departure(self.token_log.row, record)
@@ -241,6 +240,8 @@ class StreamState:
             self._is_resumed = True
         elif type(record) is Buffer:
             self.is_non_streaming = True
+        elif type(record) is Extend:
+            self.reserved_token_count = record.reserved_token_count
         else:
             self.is_acknowledged = True
 

@@ -221,12 +221,19 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
     async def crash_router(candidates, source):
         """SIGKILL a router that serves chat calls, and a stream without max_tokens of a small wallet.
 
-        Return the router and that stream's reservation. From version 2 on, its ACCEPT record names a partial one.
+        Return the router and that stream's first reservation. From version 2 on, that is a partial one, and the crash
+        follows an EXTEND record, which release 0.5.0 could not read.
         """
         router, *_ = await wait_until(lambda: [item for item in candidates if item.port in load.chat_ports])
         small_probe = await start_probe(cluster, balance=SMALL_BALANCE)
         stream = await small_probe.start_stream(None, router=router)
         reserved_credits = (await small_probe.get_document("/v1/wallet"))["reserved"]
+
+        async def has_extend_record():
+            return (await small_probe.inspect_stream(stream.receipt))["reserved_token_count"] > SMALL_BALANCE // 4
+
+        if reserved_credits < SMALL_BALANCE:
+            await wait_until(has_extend_record, TIMEOUT_SECONDS, interval_seconds=0.1)
         load.crashed_port = router.port
         await start_release(cluster, router, source)
         await wait_for_health(cluster)

@@ -100,6 +100,18 @@ def test_answer_without_max_tokens_may_exceed_the_token_rate_and_delays_later_re
     assert finish_requests(cluster, send_request(cluster, answer_length=5)) == ["stop"]
 
 
+@pytest.mark.parametrize("budget", [None, 1200])
+def test_long_answer_without_max_tokens_holds_only_a_quarter_of_the_token_rate(budget):
+    cluster = start_cluster(tokens_per_minute=1200, budget=budget)
+    long = send_request(cluster, max_tokens=None, answer_length=900)
+    cluster.run_until(lambda: len(long.token_ids) > 700, timeout_seconds=60)
+
+    short = send_request(cluster, answer_length=5)
+
+    assert finish_requests(cluster, long, short) == ["stop", "stop"]
+    assert short.headers[b"x-ratelimit-remaining-tokens"] == b"850"
+
+
 @pytest.mark.parametrize("max_tokens", [None, 25])
 def test_concurrent_requests_spend_exactly_the_budget(max_tokens):
     cluster = start_cluster(budget=100)

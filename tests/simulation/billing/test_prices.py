@@ -98,3 +98,16 @@ def test_answer_waits_for_the_ledger_and_a_new_leader_continues_it_with_the_same
 
     record = cluster.ledger.get_record(client.receipt)
     assert (client.end.reason, record.charged, record.paid) == ("stop", 300, 300)
+
+
+def test_new_leader_uses_the_extended_reservation_without_the_ledger():
+    cluster = start_cluster(1200)
+    client = open_stream(cluster, router=cluster.routers[0])
+    cluster.run_until(lambda: len(client.token_ids) > 305)
+    reserved = cluster.ledger.get_record(client.receipt).reserved
+    assert reserved > 400
+
+    cluster.ledger.outage_started_at = cluster.events.now
+    cluster.routers[0].kill()
+
+    cluster.run_until(lambda: len(client.token_ids) == reserved)

@@ -99,7 +99,7 @@ class _Pass:
                 self.paid[record.worker_id or ""] += record.paid
             entries.append((record.wallet_id, 0, record.charged, -record.reserved * is_open, -is_open))
             if record.is_key_limited:
-                held_count = (record.prompt_token_count + record.get_reserved_token_count()) * is_open
+                held_count = record.held_token_count * is_open
                 name = f"{record.wallet_id}.{record.key_id}"
                 entries.append((name, 0, record.charged, -record.reserved * is_open, -held_count))
             expected = (record.price or DEFAULT_PRICE).compute_charge(record.get_token_count())

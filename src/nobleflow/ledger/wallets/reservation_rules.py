@@ -98,7 +98,8 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) 
     if key:
         record.is_key_limited = True
         key.used_requests += 1
-        key.held_token_count += record.prompt_token_count
+        record.held_token_count = _count_required_tokens(operation, key, record.max_tokens or token_count)
+        key.held_token_count += record.held_token_count
     _resize_reservation(state, record, token_count)
     if key_digest:
         record.key_digest, record.request_hash = key_digest, operation.request_hash
@@ -116,26 +117,28 @@ def _choose_size(
     balance, available = wallet.balance, wallet.balance - wallet.reserved
     if key is None and available >= HOLD_DIVISOR * price.compute_charge(max_tokens):
         return max_tokens, 0
-    is_default, max_held_count = is_extendable or operation.allows_partial, max_tokens
-    required_credits = price.compute_charge(1 if is_default else max_tokens)
+    required_credits = price.compute_charge(1 if is_extendable or operation.allows_partial else max_tokens)
     if available < required_credits:
         return "insufficient_balance"
     if key:
         balance, available = key.limit_credits(balance, available)
         if available < required_credits:
             return "budget_exceeded"
-        token_count = key.count_required_tokens(operation.prompt_token_count, max_tokens, is_default=is_default)
-        if refusal := key.find_refusal(operation.model, token_count):
+        if refusal := key.find_refusal(operation.model, _count_required_tokens(operation, key, max_tokens)):
             return refusal
-        max_held_count = token_count - operation.prompt_token_count
     if not is_extendable:
-        return price.count_affordable_tokens(available, max_held_count), 0
+        return price.count_affordable_tokens(available, max_tokens), 0
     if not operation.allows_partial and price.is_balance_blocked(balance, available):
         return "insufficient_balance"
-    token_count = _choose_hold(price, available, 0, max_held_count)
+    token_count = _choose_hold(price, available, 0, max_tokens)
     is_too_small = price.count_affordable_tokens(available, MIN_HOLD_TOKENS) < MIN_HOLD_TOKENS
     max_tokens = price.count_affordable_tokens(available if is_too_small else balance, max_tokens)
     return token_count, max_tokens if token_count < max_tokens else 0
+
+
+def _count_required_tokens(operation: Reserve, key: KeyAccount, max_tokens: int) -> int:
+    is_default = operation.is_extendable or operation.allows_partial
+    return key.count_required_tokens(operation.prompt_token_count, max_tokens, is_default=is_default)
 
 
 def _choose_hold(price: StreamPrice, credit_count: int, held_count: int, max_tokens: int) -> int:
@@ -150,9 +153,7 @@ def _resize_reservation(state: LedgerState, record: ReceiptRecord, token_count: 
     wallet = state.changes.wallets[record.wallet_id] = state.wallets[record.wallet_id]
     wallet.reserved += amount - record.reserved
     if record.is_key_limited:
-        key = change_receipt_key(state, record)
-        key.reserved += amount - record.reserved
-        key.held_token_count += token_count - record.get_reserved_token_count()
+        change_receipt_key(state, record).reserved += amount - record.reserved
     record.reserved, record.reserved_token_count = amount, None if token_count == amount else token_count
 
 
@@ -259,7 +260,7 @@ def _close_reservation(
         key = change_receipt_key(state, record)
         key.charged += charged
         key.reserved -= record.reserved
-        key.held_token_count -= record.prompt_token_count + record.get_reserved_token_count()
+        key.held_token_count -= record.held_token_count
         if record.token_count is not None:  # A withdrawn or released stream uses no tokens.
             key.used_tokens += record.prompt_token_count + record.token_count
     if worker_id is not None and paid:

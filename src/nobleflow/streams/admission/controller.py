@@ -35,6 +35,7 @@ from nobleflow.streams.admission.request_queue import RequestQueue
 from nobleflow.streams.admission.slot_queue import MAX_WAIT_SECONDS, WaitingRequest
 from nobleflow.streams.admission.slot_waitlist import SlotWaitlist
 from nobleflow.streams.admission.wallet_precheck import WalletPrecheck
+from nobleflow.streams.interface import RefusalCallback
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.metrics import increment_count
 from nobleflow.streams.readers.reader import Reader
@@ -114,6 +115,19 @@ class Admission:
             self._delayed_repeats.append((due_time, request, reader))
         else:
             self._queue_request(request, reader)
+
+    def predict_refusal(self, request: NewStream, callback: RefusalCallback) -> None:
+        """Read the wallet only if it was refused recently."""
+
+        def receive_precheck(refusal: ReserveStatus | None, key: KeyAccount | None) -> None:
+            if refusal:
+                self._precheck.record_refusal(request.wallet_id, self._context.clock.monotonic())
+            callback(describe_refusal(request, refusal, key) if refusal else None, key)
+
+        if request.wallet_id in self._precheck.refused_wallet_ids:
+            self._precheck.check_request(request, receive_precheck, may_wait=False, ignores_open_streams=True)
+        else:
+            callback(None, None)
 
     def count_requests_in_precheck(self) -> int:
         """Count those that wait for a read of their wallet or key, for room in the ledger's window, or for a slot."""

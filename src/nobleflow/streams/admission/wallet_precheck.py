@@ -12,6 +12,8 @@ from functools import partial
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.keys import KeyAccount
 from nobleflow.protocol.ledger import (
@@ -44,6 +46,7 @@ class _Check(NamedTuple):
     request: NewStream
     callback: PrecheckCallback
     deadline: float
+    ignores_open_streams: bool
 
 
 class WalletPrecheck:
@@ -66,11 +69,13 @@ class WalletPrecheck:
     def get_unchecked_hold_limit(self, stream_count: int, now: float) -> int:
         return int(_UNCHECKED_HOLDS_PER_STREAM * stream_count) + (now > self._last_refusal_at + _CALM_SECONDS)
 
-    def check_request(self, request: NewStream, callback: PrecheckCallback, *, may_wait: bool) -> None:
+    def check_request(
+        self, request: NewStream, callback: PrecheckCallback, *, may_wait: bool, ignores_open_streams: bool = False
+    ) -> None:
         """Call back with the refusal that a reservation would get, or None, and the account of a limited key."""
         deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS if may_wait else -inf
         self.request_count += 1
-        checks, attempt = [_Check(request, callback, deadline)], request.keyless_attempt
+        checks, attempt = [_Check(request, callback, deadline, ignores_open_streams)], request.keyless_attempt
         if attempt and attempt.index:  # The wallet may need the refund of this retry.
             operation = RecordRetry(request.wallet_id, attempt)
             self._ledger.record_retry(operation, lambda _: self._queue_checks(request.wallet_id, checks))
@@ -99,7 +104,8 @@ class WalletPrecheck:
         wallet, keys = result.wallets[0], {key.key_id: key for key in result.keys}
         for check in checks:
             request, key = check.request, keys.get(check.request.key_id)
-            refusal = _predict_refusal(request, wallet, key) if wallet else "unauthorized"
+            predict_refusal = _predict_lasting_refusal if check.ignores_open_streams else _predict_refusal
+            refusal = predict_refusal(request, wallet, key) if wallet else "unauthorized"
             if wallet and self._must_wait(check, refusal, wallet, key, is_extendable=result.extends_reservations):
                 self._waiting_checks.setdefault(wallet_id, []).append(check)
             else:
@@ -138,6 +144,12 @@ def _get_credits(wallet: WalletInfo, key: KeyAccount | None) -> tuple[int, int]:
 
 def _get_required_credits(request: NewStream) -> int:
     return (request.price or DEFAULT_PRICE).compute_charge(1 if request.is_max_tokens_default else request.max_tokens)
+
+
+def _predict_lasting_refusal(request: NewStream, wallet: WalletInfo, key: KeyAccount | None) -> ReserveStatus | None:
+    """Return only a refusal that the release of a closed request's credits would not end."""
+    wallet = replace(wallet, available=wallet.balance, open_reservation_count=0)
+    return _predict_refusal(request, wallet, key and replace(key, reserved=0))
 
 
 def _predict_refusal(request: NewStream, wallet: WalletInfo, key: KeyAccount | None) -> ReserveStatus | None:

@@ -1,13 +1,13 @@
 """The reservation of a stream without `max_tokens` whose wallet or key has few credits left.
 
-It holds only a part of them, and grows with the answer. No token beyond it is journaled, so a new leader needs no
-record of an extension: it starts from the committed tokens, and asks again. See journal/prices-and-limits.md.
+It holds only a part of them, and grows with the answer. No token beyond it is journaled, and each EXTEND record
+precedes the tokens that it allows. See journal/prices-and-limits.md.
 """
 
 from collections.abc import Callable
 
 from nobleflow.protocol.ledger import ExtendReservation, ReserveResult, WalletLedger
-from nobleflow.streams.state import StreamState
+from nobleflow.streams.records import Open
 
 _MAX_LEAD_TOKENS = 64
 """The extension is requested this early, so that the answer does not wait for the ledger."""
@@ -16,9 +16,9 @@ _MAX_LEAD_TOKENS = 64
 class PartialReservation:
     __slots__ = ("_is_pending", "_is_refused", "_ledger", "_opening", "token_count")
 
-    def __init__(self, ledger: WalletLedger, state: StreamState, token_count: int) -> None:
-        self._ledger, self._opening = ledger, state.opening
-        self.token_count = max(token_count, state.token_count)
+    def __init__(self, ledger: WalletLedger, opening: Open, token_count: int) -> None:
+        self._ledger, self._opening = ledger, opening
+        self.token_count = token_count
         self._is_pending = self._is_refused = False
 
     def is_exhausted(self, next_offset: int) -> bool:
@@ -32,6 +32,8 @@ class PartialReservation:
             operation = ExtendReservation(self._opening.receipt, self._opening.request.wallet_id, self.token_count)
             self._ledger.reserve(operation, callback)
 
-    def apply_result(self, result: ReserveResult) -> None:
+    def apply_result(self, result: ReserveResult) -> bool:
+        """Return whether the reservation has grown."""
         self._is_pending, self._is_refused = False, result.get_token_count() <= self.token_count
         self.token_count = max(self.token_count, result.get_token_count())
+        return not self._is_refused

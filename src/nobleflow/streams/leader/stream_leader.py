@@ -38,6 +38,7 @@ from nobleflow.streams.records import (
     Acknowledge,
     Assign,
     End,
+    Extend,
     Record,
     Resume,
     Settled,
@@ -89,7 +90,7 @@ class StreamLeader:
         max_tokens: int,
         reserved_token_count: int,
     ) -> None:
-        """The last two are as in ACCEPT. Call `propose_acceptance` or `resume_stream` next."""
+        """The last two are as in ACCEPT and EXTEND. Call `propose_acceptance` or `resume_stream` next."""
         now = context.clock.monotonic()
         self._context = context
         self._segment = segment
@@ -103,8 +104,8 @@ class StreamLeader:
         self._subscriptions = Subscriptions(context, state, self._caller)
         self._writer = StreamWriter(context, self, segment, max_tokens, now)
         self._reservation: PartialReservation | None = None
-        if reserved_token_count and state.token_count < max_tokens:
-            self._reservation = PartialReservation(context.ledger, state, reserved_token_count)
+        if 0 < reserved_token_count < max_tokens:
+            self._reservation = PartialReservation(context.ledger, state.opening, reserved_token_count)
             self._writer.set_reserved_end(self._reservation.token_count)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
         self.standby = self._handoff.standby
@@ -363,7 +364,8 @@ class StreamLeader:
         reservation, now = self._reservation, self._context.clock.monotonic()
         if reservation is None or self._phase >= Phase.COMPLETE:
             return
-        reservation.apply_result(result)
+        if reservation.apply_result(result):
+            self._segment.append_record(Extend(self._stream_index, reservation.token_count))
         self._writer.set_reserved_end(reservation.token_count)
         if reservation.token_count == self._writer.row.max_tokens:
             self._reservation = None
