@@ -37,10 +37,3 @@ def test_storm_raises_the_alarm_soon_and_keeps_it_raised(worker_count, max_delay
 
     assert mean(alarms.index(True) for alarms in storms) * REVIEW_SECONDS < max_delay_seconds
     assert mean(mean(alarms[alarms.index(True) :]) for alarms in storms) > 0.95
-
-
-@pytest.mark.parametrize(("silent_count", "expected_seconds"), [(7, 0), (20, 0.19), (200, 3.6), (350, 3.6)])
-def test_backlog_grows_with_the_lost_share_of_a_pool(silent_count, expected_seconds):
-    seconds = LossMonitor(USUAL_SHARE_PER_MINUTE).predict_backlog_seconds(400, silent_count, now=0)
-
-    assert seconds == pytest.approx(expected_seconds, abs=0.01)

@@ -19,9 +19,6 @@ _BURST_MIN_SCORE = 1.5
 _BURST_SHARE = 0.002
 """The burst factor is greatest once the score exceeds `_BURST_MIN_SCORE` by this share of the workers, plus 1."""
 _MAX_BURST_FACTOR = 3.0
-_MIN_MASS_LOSS_COUNT = 8
-_HALF_LOSS_SECONDS = 3.6
-"""The prefills after the loss of half of the workers take about this long on each other one (journal/mass-loss.md)."""
 
 
 class LossMonitor:
@@ -43,13 +40,6 @@ class LossMonitor:
         """Return 1, or more while so many of the pool's workers leave at once that handoffs compete for fast ones."""
         ratio = (self.compute_score(now, _BURST_DECAY_SECONDS) - _BURST_MIN_SCORE) / (1 + _BURST_SHARE * worker_count)
         return 1 + (_MAX_BURST_FACTOR - 1) * min(max(ratio, 0), 1)
-
-    def predict_backlog_seconds(self, worker_count: int, silent_count: int, now: float) -> float:
-        """Return for how long the remaining workers will prefill after a mass loss. No handoff need be quicker."""
-        lost_count = silent_count + self.compute_score(now, _BURST_DECAY_SECONDS)
-        if lost_count < _MIN_MASS_LOSS_COUNT:
-            return 0.0
-        return _HALF_LOSS_SECONDS * min(lost_count / max(worker_count - silent_count, 1), 1)
 
     def update_alarm(self, fleet_score: float, fleet_worker_count: int, now: float) -> bool:
         """Return whether the alarm is raised. A small fleet needs a larger excess over its usual score."""

@@ -93,7 +93,9 @@ class SlotAllocator:
         cached_count *= worker is holder
         seconds = _predict_ready_seconds(worker, request, cached_count, now)
         if request.is_stalling and request.avoids_contention and pool.used_slot_count > _BUSY_POOL_SLOT_COUNT:
-            max_seconds = _compute_acceptable_stall(pool, request, now)
+            # A pool with many streams soon frees the slot of a typical worker.
+            median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
+            max_seconds = max(_LONG_STALL_SECONDS, 2 * median_seconds)
         if max_seconds is not None and seconds > max_seconds:
             return OfferSlot(request.receipt, request.priority, denial="unsuitable")
         session = self._sessions[worker.worker_id]
@@ -205,7 +207,8 @@ class SlotAllocator:
             or (request.priority is Priority.HANDOFF and config.predictive_handoff)
             or not pool.free_slot_count
         ):
-            target_seconds = min(pool.compute_handoff_target(now, is_priority=request.is_priority), max_seconds or inf)
+            burst_factor = 1.0 if request.is_priority else pool.compute_burst_factor(now)
+            target_seconds = min(config.handoff_target_seconds * burst_factor, max_seconds or inf)
             reserved_count = POLICIES[request.priority].uses_extra_sequences * request.max_context_token_count or inf
             costs = placement.build_replacement_costs(pool.get_rows(), token_count, reserved_count, target_seconds, now)
         elif config.interference_limit:
@@ -228,14 +231,6 @@ class SlotAllocator:
         if not has_capacity or worker.is_slow or not is_eligible(worker, request):
             return None, 0
         return worker, max(0, min(holder.token_count, request.context_token_count - 1))
-
-
-def _compute_acceptable_stall(pool: WorkerPool, request: RequestSlot, now: float) -> float:
-    """A pool with many streams soon frees the slot of a typical worker, and after a mass loss ends its backlog."""
-    median_seconds = compute_prefill_work(request.context_token_count) * pool.snapshot.median_seconds_per_work
-    if (target_seconds := pool.compute_handoff_target(now, is_priority=False)) > _LONG_STALL_SECONDS:
-        return max(target_seconds, 1.4 * median_seconds)
-    return max(_LONG_STALL_SECONDS, 2 * median_seconds)
 
 
 def _prefers_holder(

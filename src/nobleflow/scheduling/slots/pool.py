@@ -302,13 +302,6 @@ class WorkerPool:
     def compute_burst_factor(self, now: float) -> float:
         return self._losses.compute_burst_factor(len(self.workers), now)
 
-    def compute_handoff_target(self, now: float, *, is_priority: bool) -> float:
-        """Return the seconds that a handoff may take so that a faster worker stays free for a longer context."""
-        if is_priority:
-            return self._config.handoff_target_seconds
-        backlog_seconds = self._losses.predict_backlog_seconds(len(self.workers), self.unavailable_worker_count, now)
-        return max(self._config.handoff_target_seconds * self.compute_burst_factor(now), backlog_seconds)
-
     def get_load(self, now: float) -> PoolLoad:
         return PoolLoad(
             len(self.workers),
