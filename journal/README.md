@@ -27,6 +27,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Retuned placement](placement-retuning.md) | New costs for the storm, and standbys for long contexts at all times |
 | [Mass loss](mass-loss.md) | Extra sequences, handoffs that wait for a better slot, and small pools |
 | [Workers' gaps](worker-gaps.md) | Avoiding workers with poor Wi-Fi, and why it gains little so far |
+| [A lossy machine](lossy-machines.md) | How one machine's packet loss reached all routers' streams, and what keeps jobs away from it |
+| [Searches for slots](slot-searches.md) | Bounding their work, a late stop, and the quarantines at the peak |
 | [The priority tier](priority-tier.md) | Its permission, its standby and its cost for other streams |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
 | [One owner for pauses and penalties](one-owner-for-pauses-and-penalties.md) | Where a pause is measured and a penalty decided, and how the behaviour was compared |
@@ -38,6 +40,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Load balancing](load-balancing.md) | Shifting clients and workers from busy routers and processes |
 | [Waiting for a slot](slot-queue.md) | A short queue in a full fleet, and a `Retry-After` that follows the backlog |
 | [Slow disks](slow-disks.md) | Taking streams while most disks are slow |
+| [Retries at saturated routers](cpu-overload.md) | Why their throughput fell, and a larger share for a backlog of users |
 | [A slow ledger](ledger-overload.md) | A collapse at the peak, a window for ledger calls, and backoff in the clients |
 | [Configuration reload](config-reload.md) | Changing models without a restart, half-written files, and routers that differ |
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |

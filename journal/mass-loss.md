@@ -42,3 +42,19 @@ By calculation, the prefills alone need about 2.9 s of every surviving worker af
 With 20 models of three workers and a restart every 2.5 s, 0.4.0 had interrupted 13 of 285 streams, and we expected that such pools need headroom. They do not. Release 0.5.0 lets a restarted
 worker continue its own streams, and on real processes it interrupted none of 1,026 in 360 s of the same load, with 214 handoffs and a longest stall of 4.0 s. Of the calls, 74 (6.7%) gave up after 20 s of 429s,
 each while no slot was free. Keeping a worker's slots free would only reject more, so nothing changed. A worker that stays away can still interrupt streams of a full pool. `workloads/small-pool.toml` has one such model.
+
+## A handoff target that follows the backlog
+
+The slowest streams of `half-lost` have 3,000 to 3,900 tokens and get a slow worker, because shorter ones were noticed 0.2 s earlier and took the fast workers. So we raised the handoff's target with the
+lost share of the pool, to 3.6 s at a half, and let a handoff accept only that time or 1.4 times the median worker's. **It was removed again.** Commit 62d7287a has it.
+
+| p99, s | `half-lost`, tuning seeds 72 and 73 | `half-lost`, 91 and 92 | `most-lost`, 91 and 92 | False handoffs in those two |
+|---|---|---|---|---|
+| The commit before these experiments | 5.55 | 4.46 | 8.01 | 5, 10 |
+| The target alone, of 2.4 s | 5.56 | | | |
+| The limit alone, of 3.3 s | 5.36 | | | |
+| Both | 4.98 | 4.77 | 8.39 | 23, 26 |
+| **Neither, on the same commit** | | 4.94 | 7.76 | 2, 2 |
+
+It also quadrupled the relayed streams. The first and last rows show the noise: other random draws move a p99 of 1,000 streams by 0.5 s. So half of the fleet costs about 5 s, and not reliably less.
+An assignment of all of a pool's handoffs at once, 0.2 s after the loss, might gain more. It was not built.

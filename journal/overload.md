@@ -136,3 +136,8 @@ interruption. The figures also vary by over 20% between seeds before any fault, 
 
 Real TCP merges its writes, so an eighth hardly disturbs so small a cluster, and at a 64th it also recovers without the detection, about 10 s later. The price of the detection is the
 refusals, which last until 4 s after the fault. The earlier stall is too low, because the fault cuts those streams' measurement short.
+
+## The seeds that failed
+
+Of 43 further seeds of the recovery test, one failed: 117, at an eighth. Its segment got a new leader 4 s after the fault. The readers asked that leader alone, got no answer, and waited for 0.3 s times
+the timeout factor of 9, although any other search is repeated within 1 s. That wait now has the same limit, and the seed passes on the same commit. The preempted stream of seed 132 did not recur, so unread slots are still not kept.

@@ -64,13 +64,34 @@ also has this release's other changes, and the [higher cost of gaps](worker-gaps
 
 The pooled p99 is 2.60 s, of only 380 streams. Both second runs were invalid, because a load process was late, and 0.5.0's first had 1,078 violations of the keepalive.
 
-**`game-release` has no figure from real processes.** That second cluster ran it, and all five runs reached our time limit during their final reads. [The runs at the peak](peak-on-16-routers.md) were invalid.
+**That attempt gave no figure for `game-release`,** which [a later one](#the-retuning-on-real-processes) has. That second cluster ran it, and all five runs reached our time limit during their final reads. [The runs at the peak](peak-on-16-routers.md) were invalid.
 
 **The only run of the production code shows the cost, and no gain.** `python -m tests.simulation.fleet storm:game-release --scale 0.03 --routers 3 --duration 100 --seeds 81` has eight times the rate of losses,
 three pools and about 335 affected streams. Its p99 was 0.95 s before and 0.94 s after, the mean of its worst 3% was 0.95 s in both, and answers took 16.3 and 17.2 s. That is too few streams to refute the model, but
-the model's 0.79 s remains unconfirmed.
+it did not confirm it either.
 
 ## Was 1.09 s a regression?
 
 One run at scale 0.15 had measured 1.09 s. The model gives the old policy 0.91 s with 15 pools at that scale, against 0.87 s at the peak, because the alarm is later. Such a run has about five streams
 above its p99, and earlier single runs spread from 0.78 to 0.96 s. So scale and chance explain a part, and the question is still open.
+
+## The retuning on real processes
+
+The model's gain was unconfirmed, and its cost was not. So 5690c74b ran beside the same commit with the placement costs, thresholds and standby pacing of 0.5.0, each on half of a quiet 32-core AMD EPYC machine,
+with the halves swapped between runs. Each had seven routers with pools of 450, TLS and scale 0.105. The workload was `game-release` with a storm from 40 to 140 s at twice its rate, whose workers return
+after 50 s, and the burst at 166 s. It had no slow or abandoning clients. All six runs were valid, without a violation, an interruption or a rejection. The seeds were 4400 to 4402.
+
+| | The policy of 0.5.0 | Retuned |
+|---|---|---|
+| Storm p99 of each run, s | 0.863, 0.886, 0.836 | 0.847, 0.752, 0.841 |
+| **Pooled p50 / p95 / p98 / p99** (streams) | 0.40 / 0.71 / 0.80 / **0.858** (1,882) | 0.36 / 0.66 / 0.73 / **0.812** (1,903) |
+| Burst p50 / p99, s (streams) | 0.87 / 1.60 (1,048) | 0.80 / 1.50 (1,119) |
+| Mean duration, s | 16.5, 16.9, 16.8 | 17.3, 17.6, 17.6 |
+| First token p99, s | 2.44, 2.54, 2.52 | 2.59, 2.86, 2.73 |
+| Dip at the storm's start | 4 to 5% | 16% |
+| Discarded worker time | 8% | 10% |
+| False handoffs per 1,000 | 2.3, 2.5, 1.7 | 2.6, 2.6, 2.2 |
+| Unaffected p99, s | 0.263 | 0.268 |
+
+**The gain is real, and the retuning stays.** A p99 of 1,900 streams is uncertain by about 0.03 s, but the median, the p95 and the p98 were better in every pair. The model had predicted 0.08 s, and
+was right about the costs. Three quarters of these runs is storm, so they say nothing about calm days. The burst came 26 s after the storm, and may have met some of its standbys.

@@ -33,3 +33,18 @@ A trace of a denser run showed why learning is slow:
 - In a busy pool, an empty worker's first slot is cheaper than any other by about 10.
 
 The next attempt should let the worker carry its count between routers, sum the variance over gossip, and run for longer than 360 s.
+
+## The second attempt
+
+The [work on lossy machines](lossy-machines.md) raised the cost to 8,000, kept only the variance beyond one standard error, and added a rate for recent gaps. The share of the jobs that run on the
+affected workers resolves far better than a count of false handoffs. One seed each, in the simulator:
+
+| | Jobs on those workers, % | False handoffs | Unpaid tokens | Mean duration, s |
+|---|---|---|---|---|
+| Pools of 120, seed 75: before | 8.7 | 27 | 9,414 | 15.18 |
+| After | 6.5 | 19 | 4,065 | 15.31 |
+| Pools of 350, seed 76: before | 8.0 | 73 | 29,257 | 15.24 |
+| **After** | **4.8** | **60** | **22,285** | 15.55 |
+
+**Half is still missed:** the larger run has 18% fewer false handoffs and 24% fewer unpaid tokens, for answers that take 2% longer. In 360 s a worker has three outages, and the first cannot be foreseen.
+On a fleet of equal workers, one simulated storm's answers took 17.46 s before and 17.49 s after.

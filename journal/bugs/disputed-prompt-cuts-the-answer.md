@@ -15,4 +15,4 @@ Now an accepted job's deadline does not run during that wait, and an unanswered 
 ## A lead that remains
 We did not find why the second job got no answer. By reading, a report of the stopped job can cross the new request for a slot. The leader declines that report with another
 `StopJob`, which names only the receipt and the worker, and so ends the new job. That would cost a handoff 0.5 s, and report a timeout of a correct worker.
-It may explain [the quarantines at the peak](../peak-on-16-routers.md#next).
+That race was [later shown and fixed](../slot-searches.md#a-late-stop).

@@ -23,7 +23,7 @@ def open_long_stream(cluster, router):
     return client
 
 
-def test_gaps_of_a_worker_count_although_its_machines_router_is_late_too(cluster):
+def test_new_stream_avoids_a_worker_whose_link_loses_packets(cluster):
     router, lossy_router = cluster.routers[:2]
     lossy_worker = cluster.add_worker(router=router, prefill_tokens_per_second=4000)
     for other_router in (router, lossy_router):
