@@ -8,13 +8,15 @@ import jsonschema
 import msgspec
 import pytest
 
-from nobleflow.protocol.generation import GRAMMAR
+from nobleflow.api.openai.reasoning import TokenSplitter
+from nobleflow.protocol.generation import GRAMMAR, SIMULATED_MODEL
 from nobleflow.protocol.simulated_model import CONTROL_TOKEN_ID, FIRST_BYTE_TOKEN_ID
 from nobleflow.protocol.worker import Report
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.behaviors import FinishEarly, Trait
 from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
 from tests.simulation.cluster.workloads import OTHER_WALLET_ID
-from tests.support.structured_output import PEOPLE
+from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, TOOL_SCHEMAS
 
 LINE_FEED_TOKEN_ID = FIRST_BYTE_TOKEN_ID + ord("\n")
 
@@ -62,7 +64,7 @@ def add_worker(cluster, behavior=(), router_index=0):
 
 
 def open_stream(cluster, **fields):
-    client = cluster.open_stream(router=cluster.routers[0], answer_length=1, constraint="people", **fields)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=1, **{"constraint": "people"} | fields)
     cluster.run_until(lambda: client.token_times)
     return client
 
@@ -101,6 +103,32 @@ def test_invalid_output_replaces_the_worker_and_reaches_no_client(trait, violati
     cluster.advance_time(2)
     record = cluster.ledger.get_record(client.receipt)
     assert (record.charged, record.worker_id) == (len(client.texts), honest_worker.worker_id)
+
+
+@pytest.mark.parametrize("tool_format", TOOL_FORMATS, ids=lambda item: item.name)
+@pytest.mark.parametrize("reasoning", REASONING_FORMATS, ids=["plain", "optional", "open"])
+def test_call_of_each_format_survives_its_worker_and_its_router(tool_format, reasoning):
+    model = msgspec.structs.replace(SIMULATED_MODEL, tool_format=tool_format, reasoning=reasoning)
+    cluster = SimulatedCluster(config=CoreConfig(models=(model,))).start()
+    add_worker(cluster, router_index=1)
+    add_worker(cluster, router_index=2)
+    client = open_stream(cluster, constraint="tools", has_messages=True, max_tokens=2000)
+    cluster.get_assigned_worker(client).drop()
+    token_count = len(client.texts)
+    cluster.run_until(lambda: len(client.texts) > token_count + 10)
+    cluster.lose_router(cluster.routers[0])
+    assert not client.is_finished
+    cluster.run_until(lambda: client.is_finished)
+    summary = cluster.query_stream(client.receipt)
+    assert (summary.end.reason, [entry.cause for entry in summary.assignments]) == ("stop", ["first", "lost"])
+    texts = (
+        "\0" if token_id == CONTROL_TOKEN_ID else text
+        for token_id, text in zip(client.token_ids, client.texts, strict=True)
+    )
+    calls = TokenSplitter(summary.info).build_answer("".join(texts), summary.token_count).calls
+    assert calls
+    for call in calls:
+        jsonschema.validate(json.loads(call.arguments), TOOL_SCHEMAS[call.name])
 
 
 def test_repeat_with_other_tokens_is_ignored():
