@@ -148,3 +148,5 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Review of replaced tests](test-review-0.5.0.md) | Which tests the withdrawn promises of 0.5.0 changed, which were weaker, and what was restored |
 | [Old formats](old-formats.md) | Where the data of earlier releases is converted, and why it is not rewritten |
 | [The time of the test suite](ci-time.md) | More processes, orders that gained nothing, and two causes of rare failures |
+| [Contexts on llama-server](llama-context-cache.md) | Saving slots for each wallet, a checkpoint that crossed wallets, and extra sequences |
+| [A worker's own llama-server](managed-llama-server.md) | Getting the model from the routers' entry, and what a router may not choose |
