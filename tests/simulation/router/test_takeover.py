@@ -222,3 +222,20 @@ def test_job_on_a_new_connection_is_granted_its_lease_with_its_first_commands(sc
 
     reports = [item for _, receiver, items in scenario.frames if receiver is scenario.leader for item in items]
     assert sum(type(item) is JobReport for item in reports) == STREAM_COUNT
+
+
+@pytest.mark.parametrize("member_name", ["successor", "follower"])
+def test_one_followers_link_reset_is_enough_for_an_early_election(scenario, member_name):
+    scenario.leader.kill(is_power_loss=True)
+    getattr(scenario, member_name).handle_link_reset(scenario.leader.info.process_id)
+    scenario.cluster.advance_time(0.3)
+
+    assert sum(item.core.get_load().stream_count for item in (scenario.successor, scenario.follower)) == STREAM_COUNT
+
+
+def test_one_followers_link_reset_does_not_depose_a_running_leader(scenario):
+    for _ in range(10):
+        scenario.successor.handle_link_reset(scenario.leader.info.process_id)
+        scenario.cluster.advance_time(0.31)
+
+        assert scenario.leader.core.get_load().stream_count == STREAM_COUNT

@@ -11,6 +11,9 @@ from nobleflow.protocol.identifiers import ProcessId
 if TYPE_CHECKING:
     from nobleflow.journal.consensus.replica import Replica
 
+_SUSPECTED_TIMEOUT_SHARE = 0.4
+"""Of the election timeout: two missed heartbeats. See journal/takeover-work.md."""
+
 
 class Election:
     """One member's part in the election of one term, and in the pre-vote for the next.
@@ -46,7 +49,7 @@ class Election:
             replica.context.peers.record_failure(replica.leader_id)
         self.start_pre_vote()
 
-    def start_pre_vote(self, *, has_best_log: bool = False) -> None:
+    def start_pre_vote(self, *, has_best_log: bool = False, follows_link_reset: bool = False) -> None:
         """A member that cannot write is a candidate only if another one lacks entries of its disk."""
         replica = self._replica
         replica.leader_id = None
@@ -58,7 +61,7 @@ class Election:
             self._ranking_deadline = self._clock.now + replica.context.get_election_timeout()
         self._pre_votes = {}
         for peer_id in replica.peer_ids:
-            self._request_vote(peer_id, is_pre_vote=True)
+            self._request_vote(peer_id, is_pre_vote=True, follows_link_reset=follows_link_reset)
 
     def start_campaign(self) -> None:
         """Raise the term, which replaces this object, and ask for votes."""
@@ -85,6 +88,8 @@ class Election:
 
     def receive_request(self, sender: ProcessId, request: VoteRequest) -> None:
         replica = self._replica
+        if request.follows_link_reset and request.term == replica.log.term and replica.leader_id in replica.peer_ids:
+            self._shorten_timer()
         can_vote = (
             request.term == replica.log.term
             and replica.leader_id is None
@@ -134,6 +139,12 @@ class Election:
         self._timer_seconds = seconds
         self.earliest_timeout_time = self._clock.now + seconds
 
+    def _shorten_timer(self) -> None:
+        """The other follower has lost its link to the leader, and this one's reset may be late or lost."""
+        seconds = min(self._timer_seconds, _SUSPECTED_TIMEOUT_SHARE * self._timeout_seconds)
+        self.earliest_timeout_time -= self._timer_seconds - seconds
+        self._timer_seconds = seconds
+
     def _is_better_candidate(self, sender: ProcessId, request: VoteRequest) -> bool:
         log, can_write = self._replica.log, self._replica.context.storage.can_write_log()
         own_position = log.get_position() if can_write else log.get_durable_position()
@@ -150,9 +161,11 @@ class Election:
         """The opener is first, which balances a restart of all routers. It orders the followers to spread its loss."""
         return -self._replica.log.configuration.member_ids.index(process_id)
 
-    def _request_vote(self, peer_id: ProcessId, *, is_pre_vote: bool) -> None:
+    def _request_vote(self, peer_id: ProcessId, *, is_pre_vote: bool, follows_link_reset: bool = False) -> None:
         replica = self._replica
         position = replica.log.get_position()
-        request = VoteRequest(*replica.get_envelope(), is_pre_vote, position.last_term, position.last_index)
+        request = VoteRequest(
+            *replica.get_envelope(), is_pre_vote, position.last_term, position.last_index, follows_link_reset
+        )
         # The voters write the new term while the candidate does, because its own vote counts only afterwards.
         replica.context.send_message(peer_id, request)

@@ -228,7 +228,7 @@ class Replica:
         if self.leadership is not None:
             self.leadership.suspect_follower(peer_id)
         elif peer_id == self.leader_id:
-            self.election.start_pre_vote()
+            self.election.start_pre_vote(follows_link_reset=True)
 
     def send_periodic_messages(self) -> None:
         if self.leadership is not None:
