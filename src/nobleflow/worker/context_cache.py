@@ -23,6 +23,7 @@ _SHORT_SAVE_SECONDS = 0.18
 """As long as a prefill chunk. A longer save stalls the decoding jobs, so it must gain more, by the margin below."""
 _LONG_SAVE_MARGIN = 2.0
 _MAX_SAVE_SECONDS = 0.7
+_LENGTH_EXPONENT = 0.6
 _SAMPLE_COUNT = 5
 _SAMPLE_LIFETIME_SECONDS = 600.0
 
@@ -138,7 +139,8 @@ class ContextCache:
             return False
         host_entries = [other for other in self.entries.values() if other.slot_index is None]
         excess_count = sum(len(other.token_ids) for other in (*host_entries, entry)) - self._host_token_count
-        for other in host_entries:
+        now = self._clock.monotonic()
+        for other in sorted(host_entries, key=lambda other: _rank_entry(other, now)):
             if excess_count > 0:
                 excess_count -= len(other.token_ids)
                 self.remove_entries([other.receipt])
@@ -166,6 +168,11 @@ class ContextCache:
             and not (is_decoding and save_seconds > _MAX_SAVE_SECONDS)
             and entry.reuse_probability * _SURVIVAL_PROBABILITY * gained_seconds > margin * save_seconds
         )
+
+
+def _rank_entry(entry: CacheEntry, now: float) -> float:
+    """The lowest is evicted first: an old one, whose conversation has probably ended, or one that displaces several."""
+    return float((entry.created_at - now) * len(entry.token_ids) ** _LENGTH_EXPONENT / entry.reuse_probability)
 
 
 def _count_common_tokens(first: "array[int]", second: "array[int]") -> int:
