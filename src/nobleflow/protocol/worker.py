@@ -287,7 +287,7 @@ class Stop(Frame, tag="stop"):
 
 
 class Forget(Frame, tag="forget"):
-    """Erase these reported entries from the cache, because their responses were deleted."""
+    """Erase these reported entries from the cache, because their responses were or may have been deleted."""
 
     receipts: list[str]
 

@@ -96,6 +96,18 @@ def _crash_grammar_processes(cluster):
             process.machine.call_later(0, lambda channel=channel: channel.is_open and channel.crash())
 
 
+def run_caches(random):
+    """As `run_faults`, with repeated prompts, and further workers that have caches and extra sequences."""
+    cluster = build_cluster(random)
+    for _ in range(random.randint(2, 5)):
+        cache_tokens = random.choice([0, 1500, 50_000])
+        add_small_worker(cluster, cache_tokens=cache_tokens, extra_sequence_count=2, shared_context_tokens=4000)
+    for _ in range(random.randint(6, 12)):
+        start_client = partial(start_random_client, cluster, [WALLET_ID, OTHER_WALLET_ID], prompt_length=700)
+        cluster.events.schedule(1 + random.uniform(0, LOAD_SECONDS), start_client)
+    return run_faults(random, cluster)
+
+
 def run_busy(random):
     """Hundreds of simultaneous streams, which put every process into the batched mode, and a few faults."""
     cluster = build_cluster(random, shapes=[(3, 1)])
@@ -178,6 +190,7 @@ SCENARIOS = {
     "faults": run_faults,
     "prices": run_prices,
     "grammars": run_grammars,
+    "caches": run_caches,
     "busy": run_busy,
     "workers": run_workers,
     "clients": run_client_actions,
@@ -206,6 +219,7 @@ def _finish_run(cluster):
         check_handoffs_have_causes(cluster, stream)
         counts["timed_tokens"] += check_latency(cluster, stream)
         counts["tokens"] += len(stream.token_ids)
+        counts["cache_hits"] += stream.summary.end.cached_token_count > 0
         counts["handoffs"] += len(stream.summary.assignments[1:])
         counts[stream.end.reason] += 1
     counts["takeovers"] = sum(process.core.metrics.takeover_count for process in cluster.list_processes())

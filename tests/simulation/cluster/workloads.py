@@ -61,13 +61,14 @@ def vary_cpu_utilization(cluster):
         process.machine.call_later(0, process.core.report_cpu_utilization, CPU_UTILIZATIONS[phase])
 
 
-def add_small_worker(cluster):
+def add_small_worker(cluster, **fields):
     random = cluster.random
     return cluster.add_worker(
         slot_count=random.randint(1, 3),
         prefill_tokens_per_second=random.choice([400, 2000, 8000]),
         decode_tokens_per_second=random.choice([8, 15, 40]),
         round_trip_seconds=random.choice([0.005, 0.05, 0.25]),
+        **fields,
     )
 
 

@@ -16,6 +16,7 @@ SEED_COUNTS = {
     "faults": (16, 25),
     "prices": (2, 15),
     "grammars": (2, 12),
+    "caches": (2, 10),
     "busy": (1, 1),
     "workers": (2, 12),
     "clients": (2, 20),

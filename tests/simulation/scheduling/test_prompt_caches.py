@@ -3,7 +3,7 @@
 import pytest
 
 from nobleflow.protocol.versions import ClusterVersion
-from nobleflow.protocol.worker import MAX_CACHE_ENTRIES, CachedContext, CacheReport
+from nobleflow.protocol.worker import CachedContext, CacheReport
 from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
 from tests.simulation.stored_streams import query_stream
 
@@ -12,7 +12,7 @@ PROMPT_LENGTH = 1000
 
 
 def start_cluster(workers_per_router, *, process_count=1, cluster_version=None, **worker_fields):
-    cluster = SimulatedCluster(process_count=process_count)
+    cluster = SimulatedCluster(router_count=len(workers_per_router), process_count=process_count)
     cluster.cluster_version = cluster_version or cluster.cluster_version
     cluster.start().ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
     for router, worker_count in zip(cluster.routers, workers_per_router, strict=True):
@@ -95,18 +95,13 @@ def test_another_wallets_equal_prompt_is_placed_and_timed_as_if_nothing_were_cac
     assert probe(cached_topic=1) == probe(cached_topic=2)
 
 
-def test_scope_differs_between_wallets_and_workers_and_outlasts_a_router():
+def test_scope_differs_between_wallets_and_between_workers():
     cluster = start_cluster([1, 0, 0])
-    cluster.workers[0].router_urls += [router.url for router in cluster.routers]
-    clients = [run_turn(cluster), run_turn(cluster, wallet_id=OTHER_WALLET_ID)]
-    cluster.routers[0].kill()
-    cluster.advance_time(4)
-    later = run_turn(cluster, clients[0], router_index=1)
-    assert count_cached_tokens(cluster, later) > PROMPT_LENGTH
+    clients = [run_turn(cluster), run_turn(cluster, wallet_id=OTHER_WALLET_ID), run_turn(cluster, topic=2)]
     cluster.workers[0].drop()
-    cluster.add_worker(router=cluster.routers[1], cache_tokens=0)
+    cluster.add_worker(router=cluster.routers[0], cache_tokens=0)
     cluster.advance_time(2)
-    clients.append(run_turn(cluster, router_index=1))
+    clients.append(run_turn(cluster))
     assert len({state.job.cache_scope for client in clients for _, state in list_jobs(cluster, client)}) == 3
 
 
@@ -183,23 +178,32 @@ def test_cached_count_of_the_first_worker_outlasts_it_and_the_leader():
     assert (len(summary.assignments), summary.end.cached_token_count) == (2, PROMPT_LENGTH + 4)
 
 
-@pytest.mark.parametrize("event", [None, "move", "outage"])
-def test_deleted_response_leaves_the_caches(event):
-    cluster = start_cluster([1, 0, 0], slot_count=1)
+@pytest.mark.parametrize("is_in_slot", [False, True])
+def test_deleted_response_leaves_the_cache(is_in_slot):
+    cluster = start_cluster([0, 0, 0, 0, 1], slot_count=1)
     [worker] = cluster.workers
-    deleted, kept = run_turn(cluster), run_turn(cluster, topic=2)
-    if event:
-        cluster.routers[0].kill()
-    if event == "outage":
-        worker.pause()
-    cluster.advance_time(4)
+    clients = run_turn(cluster), run_turn(cluster, topic=2)
+    deleted, kept = clients[::-1] if is_in_slot else clients
     assert list_holders(cluster, deleted) == [worker]
     assert query_stream(cluster, cluster.routers[1], deleted, deletes=True) == "not_found"
-    if event == "outage":
-        cluster.advance_time(30)
-        worker.wake()
-    cluster.run_until(lambda: not list_holders(cluster, deleted), timeout_seconds=5)
+    cluster.run_until(lambda: not list_holders(cluster, deleted), timeout_seconds=3)
     assert list_holders(cluster, kept) == [worker]
+
+
+@pytest.mark.parametrize("restarts_routers", [False, True])
+def test_response_that_is_deleted_while_its_worker_sleeps_leaves_the_cache(restarts_routers):
+    cluster = start_cluster([1, 0, 0])
+    [worker], deleted = cluster.workers, run_turn(cluster)
+    worker.pause()
+    cluster.advance_time(15)
+    assert query_stream(cluster, cluster.routers[1], deleted, deletes=True) == "not_found"
+    for router in cluster.routers if restarts_routers else ():
+        router.kill()
+        router.start()
+        cluster.run_until(cluster.is_ready)
+    assert list_holders(cluster, deleted) == [worker]
+    worker.wake()
+    cluster.run_until(lambda: not list_holders(cluster, deleted), timeout_seconds=5)
 
 
 def test_workers_stop_saving_while_no_conversation_continues_and_start_again():
@@ -229,10 +233,11 @@ def test_cached_tokens_and_copies_do_not_change_the_measured_prefill_speed():
 
 
 @pytest.mark.parametrize("cache_tokens", [None, 0], ids=["undeclared", "excess"])
-def test_invalid_cache_report_costs_the_connection(cache_tokens):
+def test_invalid_cache_report_costs_the_connection(cache_tokens, monkeypatch):
+    monkeypatch.setattr("nobleflow.scheduling.caches.worker_cache.MAX_CACHE_ENTRIES", 1)
     cluster = start_cluster([1, 0, 0], cache_tokens=cache_tokens)
-    [worker] = cluster.workers
-    for batch_index in range(2):
-        entries = [CachedContext(f"{batch_index}-{index}", 1) for index in range(MAX_CACHE_ENTRIES)]
-        worker.agent._link.send(CacheReport(entries, []))
-    cluster.run_until(lambda: len(worker.dial_times) > 1, timeout_seconds=1)
+    [worker], clients = cluster.workers, [open_turn(cluster, topic=topic, answer_length=99) for topic in (1, 2)]
+    cluster.run_until(lambda: all(client.token_ids for client in clients))
+    dial_count = len(worker.dial_times)
+    worker.agent._link.send(CacheReport([CachedContext(client.receipt, 1) for client in clients], []))
+    cluster.run_until(lambda: len(worker.dial_times) > dial_count, timeout_seconds=0.5)

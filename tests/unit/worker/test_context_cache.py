@@ -139,6 +139,17 @@ def test_host_cache_evicts_the_least_recently_used_entries(host_token_count, exp
     assert hits == expected_hits
 
 
+@pytest.mark.parametrize(("token_count", "reuse_probability"), [(790, 0.6), (90, 0.2)], ids=["long", "unlikely"])
+def test_newer_entry_is_evicted_first_if_it_is_much_longer_or_less_likely_to_be_reused(token_count, reuse_probability):
+    worker = CachingWorker(host_token_count=token_count + 110)
+    worker.run_job("old", [1] * 90, reuse_probability=0.6)
+    worker.run_job("new", [2] * token_count, reuse_probability=reuse_probability)
+    worker.run_job("third", [3] * 90)
+    assert "new" in worker.generator.cache.entries
+    worker.run_job("fourth", [4] * 90)
+    assert list(worker.generator.cache.entries) == ["old", "third", "fourth"]
+
+
 def test_finished_job_leaves_its_entry_before_it_is_stopped():
     worker = CachingWorker()
     worker.start_job("first", [1] * 90)

@@ -1,18 +1,19 @@
 """Removes the contexts of deleted responses from the workers' caches.
 
-Any worker may have one: a standby, a replaced worker, or one that has since moved. So every process hears of every
-deletion, and remembers it for the workers that report the entry later. An entry that all of them miss expires.
+Standbys and replaced workers may have one too, so every process hears of every deletion. A worker that was not
+connected at that time needs no record of it, because no entry outlasts its connection.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable
 
 import msgspec
 
 from nobleflow.cluster.interface import MembershipView
-from nobleflow.protocol.worker import MAX_CACHE_ENTRY_AGE_SECONDS, Forget
+from nobleflow.protocol.worker import Forget
+from nobleflow.scheduling.expiring_set import ExpiringSet
 
-MAX_REMEMBERED_DELETIONS = 1 << 16
+_MEMORY_SECONDS = 60.0
+"""A worker may report an entry after its deletion. One that is silent for far less loses its connection."""
 _TOPIC = "deleted_receipts"
 
 SendFrame = Callable[[Forget], None]
@@ -25,14 +26,14 @@ class CacheDeletions:
         self._membership = membership
         self._senders: dict[str, tuple[SendFrame, ...]] = {}
         """By receipt, the connections of this process's workers that have its entry."""
-        self._deleted_at: OrderedDict[str, float] = OrderedDict()
+        self._deleted_receipts: ExpiringSet[str] = ExpiringSet(_MEMORY_SECONDS)
         self._unannounced_receipts: dict[str, None] = {}
         self._received_receipts: list[str] = []
         membership.subscribe_to_topic(_TOPIC, lambda payload: self._received_receipts.extend(_decode_receipts(payload)))
 
     def add_entry(self, receipt: str, send_frame: SendFrame) -> None:
         self._senders[receipt] = (*self._senders.get(receipt, ()), send_frame)
-        if receipt in self._deleted_at:
+        if receipt in self._deleted_receipts:
             send_frame(Forget([receipt]))
 
     def remove_entry(self, receipt: str, send_frame: SendFrame) -> None:
@@ -48,11 +49,9 @@ class CacheDeletions:
         if receipts:
             self._membership.announce_to_peers(_TOPIC, msgspec.msgpack.encode(receipts))
         for receipt in receipts + self._received_receipts:
-            self._deleted_at.setdefault(receipt, now)
+            self._deleted_receipts.add(receipt, now)
             for send_frame in self._senders.get(receipt, ()):
                 send_frame(Forget([receipt]))
         self._unannounced_receipts.clear()
         self._received_receipts.clear()
-        deleted_at, oldest_time = self._deleted_at, now - MAX_CACHE_ENTRY_AGE_SECONDS
-        while len(deleted_at) > MAX_REMEMBERED_DELETIONS or next(iter(deleted_at.values()), now) < oldest_time:
-            deleted_at.popitem(last=False)
+        self._deleted_receipts.remove_expired(now)

@@ -45,5 +45,5 @@ def list_prefix_keys(generation_request: bytes) -> list[int]:
 
 
 def compute_cache_scope(wallet_id: str, worker_id: str) -> bytes:
-    """It is the same on every router, so it outlasts connections. Two workers cannot match their scopes."""
+    """It needs no state, however many wallets a worker serves. Two workers cannot match their scopes."""
     return hashlib.blake2s(f"{worker_id}\0{wallet_id}".encode(), digest_size=16).digest() if wallet_id else b""

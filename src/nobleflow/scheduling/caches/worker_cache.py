@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.worker import MAX_CACHE_ENTRIES, CacheReport
+from nobleflow.protocol.worker import MAX_CACHE_ENTRIES, CacheReport, Forget
 from nobleflow.scheduling.caches.deletions import CacheDeletions, SendFrame
 from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.messages import CacheChange, PromptLabel
@@ -23,8 +23,7 @@ class WorkerCache:
         self._worker_id = worker_id
         self._send_frame = send_frame
         self._unreported_jobs: dict[str, _Source] = {}
-        self._entries: dict[str, _Source | None] = {}
-        """None for one from an earlier connection, whose prompt this process does not know."""
+        self._entries: dict[str, _Source] = {}
 
     def record_job(
         self, receipt: str, wallet_id: str, generation_request: bytes, leader_id: ProcessId, *, is_new_turn: bool
@@ -38,14 +37,23 @@ class WorkerCache:
         return self._index.predict_reuse_probability(label)
 
     def apply_report(self, report: CacheReport, now: float) -> bool:
-        """Return False if the worker has more entries than it may."""
+        """Return False if the worker has more entries than it may.
+
+        An entry from an earlier connection is erased. Its prompt is unknown, and its deletion may have been missed.
+        """
+        unknown_receipts = []
         for receipt in report.removed_receipts:
             self._remove_entry(receipt, now)
         for entry in report.added:
             self._remove_entry(entry.receipt, now)
-            source = self._entries[entry.receipt] = self._unreported_jobs.pop(entry.receipt, None)
-            self._deletions.add_entry(entry.receipt, self._send_frame)
-            self._publish_change(source, entry.token_count, now)
+            if source := self._unreported_jobs.pop(entry.receipt, None):
+                self._entries[entry.receipt] = source
+                self._deletions.add_entry(entry.receipt, self._send_frame)
+                self._publish_change(source, entry.token_count, now)
+            else:
+                unknown_receipts.append(entry.receipt)
+        if unknown_receipts:
+            self._send_frame(Forget(unknown_receipts))
         return len(self._entries) <= MAX_CACHE_ENTRIES
 
     def close(self, now: float) -> None:
@@ -57,6 +65,5 @@ class WorkerCache:
             self._deletions.remove_entry(receipt, self._send_frame)
             self._publish_change(self._entries.pop(receipt), 0, now)
 
-    def _publish_change(self, source: _Source | None, token_count: int, now: float) -> None:
-        if source:
-            self._index.publish_change(CacheChange(source.label, self._worker_id, token_count), source.leader_id, now)
+    def _publish_change(self, source: _Source, token_count: int, now: float) -> None:
+        self._index.publish_change(CacheChange(source.label, self._worker_id, token_count), source.leader_id, now)

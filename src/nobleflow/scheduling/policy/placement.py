@@ -48,8 +48,6 @@ _GAP_COST = 8000.0
 """Times the worker's predicted gaps per second. Each stalls the stream, and a long one costs the worker its pay."""
 _MAX_GAP_COST = 300.0
 _RESERVE_COST = 100.0
-_LAST_SLOT_COST = 6.0
-"""Times the share of requests that continue a known prompt, because a full worker may turn its cache hits away."""
 _QUICK_WORKER_SLOWNESS = 1.2
 """A pool that is too small for a reserve keeps the last slot of such workers for handoffs, as if a standby had it."""
 
@@ -83,9 +81,7 @@ def _create_bounds(rows: Sequence[WorkerRow], row_indexes: Integers) -> Floats:
     return np.full(len(row_indexes), inf)
 
 
-def build_first_costs(
-    pool: PoolSnapshot, rows: WorkerRows, token_count: int, now: float, later_turn_share: float = 0.0
-) -> Costs:
+def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, now: float) -> Costs:
     scale, work = pool.prefill_scale, compute_prefill_work(token_count) / pool.prefill_scale
 
     def add_job_costs(worker: WorkerView, cost: float) -> float:
@@ -100,9 +96,7 @@ def build_first_costs(
 
     medians = pool.median_seconds_per_work, pool.median_slot_count
     quick_seconds_per_work = 0.0 if pool.has_reserve else _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work
-    bounds = _bound_first_costs(
-        *rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job, later_turn_share
-    )
+    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job)
     return bounds, add_job_costs
 
 
@@ -121,7 +115,6 @@ def _bound_first_costs(
     median_slot_count: int,
     quick_seconds_per_work: float,
     share_per_job: float,
-    later_turn_share: float,
 ) -> Floats:
     costs = _create_bounds(rows, row_indexes)
     for index in range(len(row_indexes)):
@@ -140,7 +133,6 @@ def _bound_first_costs(
         disruption_factor = max(1.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS / 2)
         cost += _INTERFERENCE_COST * prefill_seconds * stream_count * disruption_factor
         cost += _SHARE_COST * share_per_job * worker.recent_job_count + _RESERVE_COST * worker.is_in_reserve
-        cost += _LAST_SLOT_COST * later_turn_share * (worker.free_slot_count == 1)
         costs[index] = cost + _compute_delay_cost(prefill_seconds + worker.round_trip_seconds / scale)
     return costs
 

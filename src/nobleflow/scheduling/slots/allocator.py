@@ -212,8 +212,7 @@ class SlotAllocator:
             reserved_count = POLICIES[request.priority].uses_extra_sequences * request.max_context_token_count or inf
             costs = placement.build_replacement_costs(pool.get_rows(), token_count, reserved_count, target_seconds, now)
         elif config.interference_limit:
-            later_turn_share = self._directory.cache_index.later_turn_share
-            costs = placement.build_first_costs(pool.snapshot, pool.get_rows(), token_count, now, later_turn_share)
+            costs = placement.build_first_costs(pool.snapshot, pool.get_rows(), token_count, now)
         else:
             random_costs = [self._random.random() if worker.free_slot_count else inf for worker in pool.workers]
             costs = np.array(random_costs), lambda _, cost: cost
