@@ -122,6 +122,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Tool calls and schemas](structured-output.md) | One grammar per request, verification in child processes, and calls parsed from the journal |
 | [Capabilities](capabilities.md) | Streams that only some workers can serve |
 | [llama-server prefill](llama-server-prefill.md) | Chunk sizes, the prompt cache and slots that share a context |
+| [Contexts on llama-server](llama-context-cache.md) | Saving slots for each wallet, a checkpoint that crossed wallets, and extra sequences |
+| [A worker's own llama-server](managed-llama-server.md) | Getting the model from the routers' entry, and what a router may not choose |
 | [Volunteers' installation](volunteer-installation.md) | Extras, Windows and pausing |
 | [Reasoning](reasoning.md) | Splitting an answer as llama-server does, without leaving the data plane |
 
@@ -148,5 +150,3 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Review of replaced tests](test-review-0.5.0.md) | Which tests the withdrawn promises of 0.5.0 changed, which were weaker, and what was restored |
 | [Old formats](old-formats.md) | Where the data of earlier releases is converted, and why it is not rewritten |
 | [The time of the test suite](ci-time.md) | More processes, orders that gained nothing, and two causes of rare failures |
-| [Contexts on llama-server](llama-context-cache.md) | Saving slots for each wallet, a checkpoint that crossed wallets, and extra sequences |
-| [A worker's own llama-server](managed-llama-server.md) | Getting the model from the routers' entry, and what a router may not choose |
