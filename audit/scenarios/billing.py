@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import sqlite3
+from collections.abc import AsyncIterable
 
 import openai
 
@@ -136,13 +137,14 @@ async def check_cut_answer_behind_nginx(testbed: Testbed) -> None:
     await testbed.start_process("nginx", "nginx", "-p", testbed.directory, "-c", config_file, "-e", "stderr")
     await asyncio.sleep(1)
 
-    async def read_answer(index: int, route: str) -> str:
+    async def open_stream(index: int, route: str) -> AsyncIterable[object]:
         client = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{9000 + index}/v1", api_key=api_key, max_retries=0)
         options = {"model": SIMULATED_MODEL, "stream": True, "extra_body": {"ignore_eos": True}}
         if route == "chat":
-            stream = await client.chat.completions.create(messages=[{"role": "user", "content": "Hi"}], **options)
-        else:
-            stream = await client.responses.create(input="Hi", **options)
+            return await client.chat.completions.create(messages=[{"role": "user", "content": "Hi"}], **options)
+        return await client.responses.create(input="Hi", **options)
+
+    async def read_answer(stream: AsyncIterable[object]) -> str:
         try:
             async for _ in stream:
                 pass
@@ -151,7 +153,8 @@ async def check_cut_answer_behind_nginx(testbed: Testbed) -> None:
         return ""
 
     for index, signals in enumerate([[signal.SIGKILL], [signal.SIGTERM, signal.SIGTERM]]):
-        answers = asyncio.gather(read_answer(index, "chat"), read_answer(index, "responses"))
+        streams = await asyncio.gather(open_stream(index, "chat"), open_stream(index, "responses"))
+        answers = asyncio.gather(*map(read_answer, streams))
         for signal_number in signals:
             await asyncio.sleep(2)
             testbed.send_signal(f"router-{index}", signal_number)

@@ -29,6 +29,9 @@ async def repeat_request(probe: Probe, name: str, case: Document) -> None:
     if document := case.get("document"):
         usage = document["usage"]  # Before 0.6.0 it named no charge, which was one credit for each token.
         usage["charged_credits"] = usage.get("completion_tokens", usage.get("output_tokens"))
+        usage.setdefault(
+            "prompt_tokens_details" if "prompt_tokens" in usage else "input_tokens_details", {"cached_tokens": 0}
+        )
         fields = ("choices", "output", "usage", "status", "created", "created_at")
         assert [json.loads(text).get(field) for field in fields] == [document.get(field) for field in fields], name
     other_body = case["body"] | {"max_output_tokens" if "input" in case["body"] else "max_tokens": 77}
