@@ -14,8 +14,10 @@ import pytest
 
 from benchmarks.ledger_throughput import require_standbys, run_standby
 from nobleflow.ledger.log import cache, layout, reports, storage
+from nobleflow.ledger.log.row_store import RowStore
 from nobleflow.ledger.service.retention import delete_expired_partitions
 from nobleflow.ledger.state import get_partition_time
+from nobleflow.ledger.storage import sqlite
 from nobleflow.ledger.storage.interface import StandbyError, StorageUnavailableError
 from nobleflow.ledger.storage.sqlite import FILE_NAMES
 from nobleflow.protocol import ledger as protocol
@@ -269,6 +271,25 @@ async def test_only_a_replay_from_the_start_is_reported(database, start_service)
     assert await observe_replay() == {False, True}
     await service.commit(build_reserve())
     assert await observe_replay() == {False}
+
+
+async def test_replay_loads_each_page_once(tmp_path, start_service, monkeypatch):
+    service = await start_log(start_service, database := Database(tmp_path, has_log=True))
+    random, wallet_ids = Random(0), [f"wallet-{index}" for index in range(400)]
+    await service.commit(protocol.CreateWallets(wallet_ids, 100))
+    for index in range(60):
+        await service.commit(*(protocol.Deposit(key, f"id-{index}", 1) for key in random.sample(wallet_ids, 40)))
+    names, load_page = [], RowStore.load_page
+
+    def record_load(self, name, content, *spare_sizes):
+        names.extend([] if spare_sizes else [name])
+        load_page(self, name, content, *spare_sizes)
+
+    monkeypatch.setattr(RowStore, "load_page", record_load)
+    monkeypatch.setattr(sqlite, "LOAD_BATCH_COUNT", 2)
+    await start_service(database).storage.open()
+
+    assert len(names) == len(set(names)) > 100
 
 
 async def test_log_stays_short_if_every_operation_creates_a_page(tmp_path, start_service, monkeypatch):

@@ -196,6 +196,8 @@ class PageCache:
 
     def evict_pages(self) -> None:
         """Call it only between transactions."""
+        if self._max_stored_sequence > self.head.sequence:
+            return  # A page that is ahead of the replay counts as clean, but the next batches would load it again.
         oldest_time = time.monotonic() - MAX_CLEAN_SECONDS
         while self._clean_times:
             name, clean_time = next(iter(self._clean_times.items()))
