@@ -30,7 +30,8 @@ class GrammarCompiler:
 
     async def compile_grammar(self, wallet_id: str, request: CompileGrammar) -> Compilation:
         """Raise RequestError unless the result has a grammar."""
-        digest = hashlib.sha256(msgspec.msgpack.encode(request)).digest()
+        # Wallets share no entry, or a quick answer would tell one that another uses a schema.
+        digest = hashlib.sha256(msgspec.msgpack.encode((wallet_id, request))).digest()
         if result := self._results.get(digest):
             self._results.move_to_end(digest)
         else:

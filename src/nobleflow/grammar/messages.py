@@ -57,6 +57,8 @@ class Compilation(Struct, array_like=True, frozen=True, tag="compilation"):
 
 class OpenMatcher(Struct, array_like=True):
     matcher_id: int
+    wallet_id: str
+    """Only a wallet's own matchers share a compiled grammar, whose speed would reveal it to others."""
     account: str
     """Matchers with the same one share a budget of CPU time."""
     grammar: str

@@ -12,7 +12,7 @@ from nobleflow.grammar.messages import RUN_ENTRY, Failure, OpenMatcher, Verdicts
 
 _FREE_SECONDS = 50e-6
 """A quicker run is not charged. An ordinary one takes a tenth of it."""
-_MAX_CACHED_GRAMMARS = 64
+_MAX_CACHED_GRAMMARS = 512
 _MAX_ACCOUNT_COUNT = 4096
 _REJECTION = re.compile("doesn't satisfy the grammar|^parser stopped")
 """Any other error of llguidance is about its limits."""
@@ -50,7 +50,7 @@ class Verifier:
         self._status = status
         self._restart_timer = restart_timer
         self._matchers: dict[int, tuple[LLMatcher, str]] = {}
-        self._create_prototype = lru_cache(_MAX_CACHED_GRAMMARS)(create_matcher)
+        self._create_prototype = lru_cache(_MAX_CACHED_GRAMMARS)(lambda _, grammar: create_matcher(grammar))
         self._paid_times: dict[str, float] = {}
         """When each account's share will have covered its CPU time."""
         self._exhausted_accounts: set[str] = set()
@@ -87,7 +87,7 @@ class Verifier:
         if opening.account in self._exhausted_accounts:
             return
         self._status[0], started_at = opening.matcher_id, self._clock.monotonic()
-        matcher = self._create_prototype(opening.grammar).deep_copy()
+        matcher = self._create_prototype(opening.wallet_id, opening.grammar).deep_copy()
         if consume_bytes(matcher, opening.answer):
             self._matchers[opening.matcher_id] = matcher, opening.account
         else:

@@ -203,5 +203,5 @@ def test_grammar_that_exhausts_its_workers_reaches_four_and_gets_none_quarantine
     client = open_stream(cluster)
     cluster.run_until(lambda: client.is_finished)
     assert "quarantine" not in caplog.text
-    assert client.end.reason == "no_replacement"
+    assert client.end.reason == "invalid_prompt"
     assert sum(bool(worker.list_jobs()) for worker in workers) == 4

@@ -116,7 +116,9 @@ def test_escapes_in_json_text_hide_nothing():
     message = {"role": "assistant", "content": "", "calls": [{"arguments": r'"\u0066\u00fcr \ud83c\udf0a \ud83c"'}]}
     request = {"messages": [message], "tools": r'["\u6771京"]'}
     paragraphs = render_prompt(msgspec.msgpack.encode(request), VOCABULARY, 0).split("\n\n")
-    assert paragraphs[1:] == ['calls: [{"arguments":"\\"für 🌊 \ufffd\\""}]', 'tools: ["東京"]']
+    originals, decoded_texts = zip(*(paragraph.split("\n") for paragraph in paragraphs[1:]), strict=True)
+    assert [text.partition(" ")[0] for text in originals] == ["calls:", "tools:"] and "\\u0066" in originals[0]
+    assert list(decoded_texts) == ['[{"arguments":"\\"für 🌊 \ufffd\\""}]', '["東京"]']
 
 
 async def test_previous_response_is_moderated_with_its_answer(api, service):
@@ -210,6 +212,7 @@ CALL_ITEM = {"type": "function_call", "call_id": "a", "name": "f", "arguments": 
         ("chat", {"tools": [{"type": "function", "function": {"name": "f", "description": FLAGGED_TEXT}}]}),
         ("chat", {"response_format": {"type": "json_schema", "json_schema": {"name": "s", "schema": FLAGGED_SCHEMA}}}),
         ("chat", {"messages": build_call_messages(arguments=rf'{{"a": "\u0066{FLAGGED_TEXT[1:]}"}}')}),
+        ("chat", {"tools": [{"type": "function", "function": {"name": "f", "description": rf"\u000{FLAGGED_TEXT}"}}]}),
         ("native", {"messages": build_call_messages(result=FLAGGED_TEXT)}),
         ("responses", {"input": [CALL_ITEM, {"type": "function_call_output", "call_id": "a", "output": FLAGGED_TEXT}]}),
     ],

@@ -282,3 +282,15 @@ async def test_key_of_a_request_with_other_tools_conflicts(api, sdk):
     assert first.id == repeat.id
     with pytest.raises(openai.ConflictError):
         await sdk.with_options(max_retries=0).chat.completions.create(**request, tools=TOOLS[:1])
+
+
+@pytest.mark.parametrize("fields", [{}, {"content": None}])
+async def test_native_api_takes_a_call_without_content(api, sdk, fields):
+    api.stream_service.set_answer("Hi")
+    call = {"id": "abcdefghi", "type": "function", "function": {"name": "greet", "arguments": "{}"}}
+    for message, expected_status in (({"tool_calls": [call]}, 200), ({}, 400)):
+        body = REQUEST | {"messages": [*MESSAGES, {"role": "assistant", **message, **fields}]}
+        response = await api.send_request("POST", "/v1/streams", json=body)
+        await response.read()
+        assert response.status == expected_status
+    assert get_generation_request(api).messages[1].content == ""

@@ -13,6 +13,7 @@ from nobleflow.grammar.processes import ForkServer
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR, build_grammar
 from nobleflow.protocol.tools import ToolFormat
+from tests.support.grammar_processes import InlineGrammarProcesses
 from tests.support.structured_output import PEOPLE, define_object
 from tests.support.waiting import wait_until
 
@@ -101,11 +102,21 @@ async def test_killed_server_is_replaced_and_no_process_outlives_its_channel(ser
 async def test_shared_process_verifies_runs_and_names_the_matcher_that_hangs(server):
     results = asyncio.Queue()
     channel = server.open_channel(results.put_nowait, results.put_nowait, is_shared=True)
-    opened = [OpenMatcher(number, str(number), JSON_OBJECT_GRAMMAR, b'{"a": ') for number in (1, 2, 3, 4)]
+    opened = [OpenMatcher(number, "a", str(number), JSON_OBJECT_GRAMMAR, b'{"a": ') for number in (1, 2, 3, 4)]
     runs = [(1, b"1}", True), (2, b"x", False), (3, b"1", True), (4, b"1}", False), (4, b" ", False)]
     channel.send_request(build_request(runs, opened))
     expected_failures = [(1, Failure.INVALID_TOKEN), (2, Failure.EARLY_STOP), (4, Failure.INVALID_TOKEN)]
     assert (await results.get()).failures == expected_failures
-    opening = OpenMatcher(5, "5", build_grammar(ENDLESS_PATTERN), b"")
+    opening = OpenMatcher(5, "a", "5", build_grammar(ENDLESS_PATTERN), b"")
     channel.send_request(build_request([(5, b'"' + b"a" * 2000, False)], [opening]))
     assert await results.get() == 5
+
+
+async def test_schema_is_compiled_once_for_each_wallet():
+    processes, compiled = InlineGrammarProcesses(asyncio.get_running_loop().call_soon), []
+    compiler = GrammarCompiler(processes)
+    for wallet_id in "aab":
+        processes.channels.clear()
+        await compiler.compile_grammar(wallet_id, build_task(PEOPLE))
+        compiled.append(bool(processes.channels))
+    assert compiled == [True, False, True]

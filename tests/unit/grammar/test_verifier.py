@@ -26,7 +26,7 @@ def test_only_the_account_that_exceeds_its_budget_fails(uses_cpu, expected_index
             clock.now += 0.02 * (matcher_id == 1 and is_open)
 
     verifier, is_open = Verifier(SHARED_LIMITS, clock, Status(), lambda: None), False
-    opened = [OpenMatcher(number, str(number), JSON_OBJECT_GRAMMAR, b'{"') for number in (1, 2)]
+    opened = [OpenMatcher(number, "a", str(number), JSON_OBJECT_GRAMMAR, b'{"') for number in (1, 2)]
     verifier.verify_runs(VerifyRuns(opened, [], b"", b""))
     is_open, entries = True, b"".join(RUN_ENTRY.pack(1 + index % 2, index + 1, False) for index in range(10))
     verdicts = verifier.verify_runs(VerifyRuns([], [], entries, b"a" * 10))

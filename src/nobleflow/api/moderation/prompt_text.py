@@ -27,18 +27,22 @@ def render_prompt(generation_request: bytes, vocabulary: Vocabulary, max_bytes: 
 
 def _render_fields(fields: dict[str, Any]) -> list[str]:
     return [
-        f"{name}: {_unescape_text(value if isinstance(value, str) else msgspec.json.encode(value).decode())}"
+        f"{name}: {_add_unescaped_text(value if isinstance(value, str) else msgspec.json.encode(value).decode())}"
         for name, value in fields.items()
         if value and not isinstance(value, int | float)
     ]
 
 
-def _unescape_text(text: str) -> str:
-    """Tools, arguments and schemas are JSON text, whose escapes would hide words that the model gets to read."""
+def _add_unescaped_text(text: str) -> str:
+    """Tools, arguments and schemas are JSON text, whose escapes would hide words that the model gets to read.
+
+    The original stays, because a backslash may also be literal text.
+    """
     if "\\u" not in text:
         return text
     escaped = text.replace("\\\\u", "\\u").encode("raw_unicode_escape")  # Arguments are JSON within JSON.
-    return escaped.decode("raw_unicode_escape", "replace").encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+    code_units = escaped.decode("raw_unicode_escape", "replace").encode("utf-16", "surrogatepass")
+    return f"{text}\n{code_units.decode('utf-16', 'replace')}"
 
 
 def _render_tokens(token_ids: list[int], vocabulary: Vocabulary, max_bytes: int) -> str:

@@ -632,6 +632,8 @@ class Handoff:
 
     def _find_agreed_end(self, stage: SearchStage, now: float) -> EndStream | None:
         attempts = self._candidates.attempts
+        if attempts.is_harm_confirmed and self._stream.request.required_capability:
+            return EndStream("invalid_prompt")  # Its grammar can fail at any offset.
         verdict = decide_verdict(attempts, stage, self._stream.next_offset, self._pool_size.compute_bound(now))
         return verdict and EndStream(verdict, attempts.get_prompt_token_count() if verdict == "invalid_prompt" else 0)
 

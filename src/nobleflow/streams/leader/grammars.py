@@ -151,7 +151,7 @@ class GrammarVerification:
         answer = self._matchers.encode_tokens(writer, leader.state.token_log.get_view().token_ids)
         account = leader.request.wallet_id if process.is_shared else leader.receipt
         grammar = _decode_grammar(leader.request.generation_request).grammar
-        process.openings.append(OpenMatcher(row.matcher_id, account, grammar, answer))
+        process.openings.append(OpenMatcher(row.matcher_id, leader.request.wallet_id, account, grammar, answer))
 
     def _close_matcher(self, stream: _Stream) -> None:
         if process := stream.process:
