@@ -597,7 +597,7 @@ class RouterCore:
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
             for pool in self._registry.pools.values():
-                pool.rank_workers()
+                pool.rank_workers(self._sessions.cache_index.later_turn_share)
             if self._registry.accepts_workers:
                 rebalance_workers(self._registry, self._info, self._membership, self._random, now)
 

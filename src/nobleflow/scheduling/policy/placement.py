@@ -29,6 +29,7 @@ _SPEED_COST = 2.2
 
 It also grows with the typical prompt, because speed is then scarcer than slots.
 """
+_SPEED_COST_PER_HIT_WEIGHT = 13.0
 _MAX_RELATIVE_SPEED = 8.0
 _DECODE_COST = 160.0
 """Times the worker's step time, which every token of the answer takes."""
@@ -94,9 +95,10 @@ def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, no
             cost += _LATE_COST * prefill_seconds * risked_seconds
         return cost
 
+    speed_cost = _SPEED_COST + _SPEED_COST_PER_HIT_WEIGHT * pool.long_hit_weight
     medians = pool.median_seconds_per_work, pool.median_slot_count
     quick_seconds_per_work = 0.0 if pool.has_reserve else _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work
-    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job)
+    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job, speed_cost)
     return bounds, add_job_costs
 
 
@@ -115,6 +117,7 @@ def _bound_first_costs(
     median_slot_count: int,
     quick_seconds_per_work: float,
     share_per_job: float,
+    speed_cost: float,
 ) -> Floats:
     costs = _create_bounds(rows, row_indexes)
     for index in range(len(row_indexes)):
@@ -129,7 +132,7 @@ def _bound_first_costs(
         speed = min(median_seconds_per_work / worker.seconds_per_work, _MAX_RELATIVE_SPEED)
         # Slots are declared, so more than the usual number must not make a worker cheaper.
         used_share = (stream_count + 1) / min(worker.slot_count, median_slot_count)
-        cost += _SPEED_COST * scale * speed * speed * used_share
+        cost += speed_cost * scale * speed * speed * used_share
         disruption_factor = max(1.0, prefill_seconds - _DISRUPTIVE_PREFILL_SECONDS / 2)
         cost += _INTERFERENCE_COST * prefill_seconds * stream_count * disruption_factor
         cost += _SHARE_COST * share_per_job * worker.recent_job_count + _RESERVE_COST * worker.is_in_reserve

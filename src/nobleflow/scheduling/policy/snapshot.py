@@ -23,6 +23,12 @@ class PoolSnapshot(NamedTuple):
     share_per_job: float = 0.0
     """Converts a worker's `recent_job_count` into its share of the pool's recent prompts."""
     has_reserve: bool = False
+    long_hit_weight: float = 0.0
+    """The share of later turns, times the excess of `prefill_scale` over 1. See journal/conversations.md.
+
+    Long cache hits need no fast worker, while their standbys still prefill everything. So such a pool protects its
+    streams by keeping the fast workers free, and starts fewer standbys.
+    """
 
 
 class WorkerView(Protocol):

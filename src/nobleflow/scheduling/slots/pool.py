@@ -44,6 +44,7 @@ _MAX_THRESHOLD_GROWTH = 1.02
 _RECENT_JOB_COUNT = 200
 """The typical prompt and the workers' shares are averages over about this many jobs."""
 _REFERENCE_PREFILL_SECONDS = 0.6
+_MAX_LONG_HIT_WEIGHT = 0.35
 _QUICK_SHARE = 0.03
 _CALM_STANDBY_REVIEW_SECONDS = 1.0
 """A review reads every stream. While standbys are rare, most start with their stream and need none."""
@@ -367,7 +368,7 @@ class WorkerPool:
                 max(rate * count, compute_burst_rate(worker.history.gap_times, worker.timed_out_at, now))
             )
 
-    def rank_workers(self) -> None:
+    def rank_workers(self, later_turn_share: float = 0.0) -> None:
         """Take the snapshot, and choose the reserve and the step time that counts as slow."""
         self.list_first_prefills()
         if not (workers := self.workers):
@@ -377,14 +378,16 @@ class WorkerPool:
         median_seconds_per_work = workers[(len(workers) - 1) // 2].estimates.seconds_per_work
         job_count = sum(worker.history.recent_job_count for worker in workers)
         reserve_count = int(len(workers) * self._config.reserve_share)
+        prefill_scale = max(1.0, self._typical_prefill_work * median_seconds_per_work / _REFERENCE_PREFILL_SECONDS)
         self.snapshot = snapshot = PoolSnapshot(
             median_seconds_per_work,
             workers[int(len(workers) * _QUICK_SHARE)].estimates.seconds_per_work,
             self._typical_prefill_work,
-            max(1.0, self._typical_prefill_work * median_seconds_per_work / _REFERENCE_PREFILL_SECONDS),
+            prefill_scale,
             median_low(worker.slot_count for worker in workers),
             1 / min(max(job_count, _RECENT_JOB_COUNT / 10), _RECENT_JOB_COUNT),
             has_reserve=reserve_count > 0,
+            long_hit_weight=min(later_turn_share * (prefill_scale - 1), _MAX_LONG_HIT_WEIGHT),
         )
         # The reserve is quickest for the shortest context that is worth a standby.
         work = self._config.warm_standby_seconds * snapshot.prefill_scale / snapshot.quick_seconds_per_work
