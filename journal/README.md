@@ -140,6 +140,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Fault injection](fault-injection.md) | Partitions and power loss on one machine |
 | [Load generator](load-generator.md) | Thousands of clients and workers on real connections, and which of their work is native |
 | [Conversation workloads](conversation-workloads.md) | Turns, workers' caches and wallet hashing in the benchmark, their baselines, and two false alarms |
+| [Later turns](conversations.md) | Cache reports, the index, when a save pays, eviction, deletion, and hashing in the clients and in HAProxy |
 | [Instruments](instruments.md) | Noticing crashes, the cause of a stalled event loop, and a stream's stall across leaders |
 | [History checker](history-checker.md) | Judging the promises from what clients and workers recorded |
 | [Independent check](independent-check.md) | The promises checked by a program written from the manual alone |

@@ -1,5 +1,7 @@
 # Conversation workloads
 
+This entry describes the routers before they [used the caches](conversations.md).
+
 ## Problem
 
 About half of a chat service's requests are later turns, but every workload was single-turn, and simulated workers kept no
