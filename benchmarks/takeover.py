@@ -81,6 +81,8 @@ def start_load(options):
         request = cluster.build_request(wallet_id=wallet_id, answer_length=2000, max_tokens=2000, prompt_length=50)
         clients.append(DistantClient(load, request, victim.processes[0]))
         cluster.advance_time(1 / REQUESTS_PER_SECOND)
+        if len(clients) == round(options.sealed_share * options.streams):
+            victim.processes[0].core._allocator.seal_segment()
     cluster.advance_time(1 + cluster.random.random() / 4)
     return cluster, [client for client in clients if client.token_time]
 
@@ -90,6 +92,7 @@ def main():
     parser.add_argument("--routers", type=int, default=48)
     parser.add_argument("--streams", type=int, default=1000)
     parser.add_argument("--utilization", type=float, default=0.6, help="of every process, before the kill")
+    parser.add_argument("--sealed-share", type=float, default=0.0, help="of the streams, in the previous segment")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     logging.disable()
