@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from pathlib import Path
+from typing import BinaryIO
 
 import aiohttp
 from yarl import URL
@@ -67,33 +68,35 @@ class ModelStore:
         for old_file in (*self._directory.glob("*.gguf"), *self._directory.glob("*.partial")):
             if old_file.stem != source.sha256:
                 old_file.unlink()
-        partial_file.touch()
-        if (offset := partial_file.stat().st_size) < source.byte_count:
-            if (needed := source.byte_count - offset + _RESERVED_DISK_BYTES) > shutil.disk_usage(file.parent).free:
-                raise WorkerError(f"the model needs {needed >> 20:,} MiB in {file.parent}; see --model-dir")
-            await self._fetch_bytes(source, partial_file, offset)
-        # Another worker may share the download. It writes the same bytes at the same offsets.
+        # Another worker may share the download. It writes the same bytes at the same offsets, and may rename the file.
+        with open(partial_file, "r+b", opener=lambda path, flags: os.open(path, flags | os.O_CREAT, 0o644)) as output:
+            if (offset := output.seek(0, os.SEEK_END)) < source.byte_count:
+                if (needed := source.byte_count - offset + _RESERVED_DISK_BYTES) > shutil.disk_usage(file.parent).free:
+                    raise WorkerError(f"the model needs {needed >> 20:,} MiB in {file.parent}; see --model-dir")
+                await self._fetch_bytes(source, output)
+            status = os.fstat(output.fileno())
         with contextlib.suppress(FileNotFoundError):
-            partial_file.replace(file)
+            if os.path.samestat(status, partial_file.stat()):
+                partial_file.replace(file)
         if not await asyncio.to_thread(_has_content, file, source):
             file.unlink(missing_ok=True)
             raise WorkerError(f"the file at {source.url} does not have sha256={source.sha256}; tell the operator")
         return file
 
-    async def _fetch_bytes(self, source: ModelSource, partial_file: Path, offset: int) -> None:
+    async def _fetch_bytes(self, source: ModelSource, output: BinaryIO) -> None:
         timeout = aiohttp.ClientTimeout(sock_connect=30, sock_read=60)
         async with (
             aiohttp.ClientSession(timeout=timeout, trust_env=True, auto_decompress=False) as session,
-            await self._request_range(session, source.url, offset) as response,
+            await self._request_range(session, source.url, output.tell()) as response,
         ):
-            offset, next_report_time = offset if response.status == HTTPStatus.PARTIAL_CONTENT else 0, 0.0
-            with partial_file.open("r+b") as file:
-                file.seek(offset)
-                while file.tell() < source.byte_count and (data := await response.content.readany()):
-                    file.write(data[: source.byte_count - file.tell()])
-                    if time.monotonic() >= next_report_time:
-                        next_report_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
-                        self._print_event(Downloading(source.url, file.tell(), source.byte_count))
+            if response.status != HTTPStatus.PARTIAL_CONTENT:
+                output.seek(0)
+            next_report_time = 0.0
+            while output.tell() < source.byte_count and (data := await response.content.readany()):
+                output.write(data[: source.byte_count - output.tell()])
+                if time.monotonic() >= next_report_time:
+                    next_report_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
+                    self._print_event(Downloading(source.url, output.tell(), source.byte_count))
 
     async def _request_range(
         self, session: aiohttp.ClientSession, first_url: str, offset: int

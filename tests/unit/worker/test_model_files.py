@@ -36,6 +36,8 @@ async def host(tmp_path):
     async def send_file(request):
         offset = int(request.headers["Range"].removeprefix("bytes=").rstrip("-"))
         host.offsets.append(offset)
+        if len(host.offsets) == 1:
+            await host.before_answer()
         if host.cut_count and len(host.offsets) == 1:
             response = web.StreamResponse(headers={"Content-Length": str(len(CONTENT))})
             await response.prepare(request)
@@ -52,6 +54,7 @@ async def host(tmp_path):
     application.add_routes([web.get("/model", redirect), web.get("/file", send_file)])
     async with TestServer(application) as server:
         host = SimpleNamespace(location="/file", content=CONTENT, status=206, cut_count=0, offsets=[], events=[])
+        host.before_answer = lambda: asyncio.sleep(0)
         host.source = ModelSource(str(server.make_url("/model")), DIGEST, len(CONTENT))
         host.create_store = lambda own_file=None, allows_loopback=True: ModelStore(
             tmp_path / "models", own_file=own_file, allows_loopback=allows_loopback, print_event=host.events.append
@@ -73,9 +76,10 @@ async def test_cut_download_continues_in_the_next_run_and_replaces_the_previous_
     assert (file.read_bytes(), host.offsets, list(file.parent.iterdir())) == (CONTENT, [0, 100], [file])
 
 
-async def test_two_workers_share_a_download(host):
-    files = await asyncio.gather(*(host.create_store().provide_file(host.source) for _ in range(2)))
-    assert [file.read_bytes() for file in files] == [CONTENT] * 2
+async def test_worker_finishes_a_download_that_another_has_completed_meanwhile(host):
+    host.before_answer = lambda: host.create_store().provide_file(host.source)
+    file = await host.create_store().provide_file(host.source)
+    assert (file.read_bytes(), host.offsets, list(file.parent.iterdir())) == (CONTENT, [0, 0], [file])
 
 
 @pytest.mark.parametrize(
