@@ -33,3 +33,19 @@ Three routers on cores at half speed, with `evening-peak --tls --scale 0.08 --se
 
 **Refusing earlier lost.** A process with 70 streams used nearly as much CPU as one with 380, because batching improves with the load. So a lower limit freed little for the queue, and then grew by only 4% a second.
 The lag of the timers remains the only signal for refusals. Changes 2 to 4 were not timed one by one.
+
+## The result
+
+The same set-up at scale 0.11, which offers 260,000 tokens/s, with the load pinned to three other cores. 5690c74b and the new code ran alternately with seeds 7201 to 7203, and were stopped after 45 s, unchecked.
+The new side has the release's other savings too. The machine's load average rose from 23 to 53 during the series, so only the pairs are comparable.
+
+| | Before | After |
+|---|---|---|
+| Tokens/s from 20 to 25 s | 59,900; 55,800; 43,200 | 81,200; 67,700; 75,400 |
+| **From 40 to 45 s** | **31,700; 33,600; 29,200** | **82,000; 60,700; 60,000** |
+| Retries | 51,014; 53,055; 58,036 | 718; 12,362; 9,467 |
+| Refusals | 278; 38; 16 | 11,847; 9,686; 10,633 |
+| Requests open at the end | 15,430; 16,050; 16,770 | 2,327; 5,072; 4,906 |
+
+That demand is three to four times what was delivered, and in two runs the queue still overflowed. Clients that retry for ever then still accumulate, only more slowly. The bug's own command, on cores at full speed, was not repeated.
+Unit tests on a simulated CPU clock cover each of the four changes. No test closes the loop with retrying clients.

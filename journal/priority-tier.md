@@ -24,7 +24,7 @@ In a burst, a priority handoff keeps the calm day's target and asks the neighbor
 
 Keeping new streams' prefills off the standby's worker gained 0.016 s in the storm, and was left out.
 
-## The result, in the model only
+## The result in the model
 
 `python -m tests.simulation.fleet.model priority-streams --scale 1 --pools 64 --duration 280 --seeds 51 52 53`, against two of those seeds of `game-release`:
 
@@ -35,3 +35,16 @@ Keeping new streams' prefills off the standby's worker gained 0.016 s in the sto
 | Without the tier | 0.789 | 1.48 | 16.73 | 2.31 | 7.2 |
 
 Both aims for the stall are just missed. On a calm day the other answers took 3.6% longer, on the tuning seeds. **In a storm the others' p99 rises by 0.07 s,** because priority standbys take slots from theirs.
+
+## On real processes
+
+One valid run with TLS on four routers at scale 0.03, on a machine that also ran the test suite. Its storm had ten times the usual rate for 130 s, with workers that return after 8 s, and a router was killed after it.
+No stream was interrupted, and there was no violation.
+
+| Stall p50 / p99, s (streams) | Priority | The others |
+|---|---|---|
+| The storm | 0.42 / 0.70 (103) | 0.57 / 1.22 (935) |
+| The killed router's streams | 0.65 / 0.83 (50) | 0.65 / 0.87 (521) |
+| Unaffected | 0.23 / 0.59 (1,790) | 0.23 / 0.59 (15,510) |
+
+So the tier shortens the stall of a lost worker, and does nothing for that of a lost router. The run cannot judge the aim of 0.55 s: it has too few streams, and even the unaffected ones exceeded it, which we did not explain.

@@ -1,6 +1,6 @@
 # overload-2: retries collapse routers whose CPUs are saturated
 
-**Open, and not new.** No token or charge was wrong in the one run that was checked.
+**Fixed,** as [a later entry](../cpu-overload.md) describes. The likely cause below was wrong. No token or charge was wrong in the one run that was checked.
 
 ```sh
 nobleflow bench workloads/evening-peak.toml --tls --scale 0.17 --duration 45 --warmup 20 --seed 7102 --server-cpus 0-2
