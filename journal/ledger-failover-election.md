@@ -83,6 +83,21 @@ that this work started from are 0.4 to 1.6 s for a standby and 1.1 to 2.3 s for 
 The cost: a primary that is silent for 0.45 s is replaced and usually cloned, where 0.5.0 waited for 1 s. Smaller WAL segments would save about 0.15 s of a failover, by calculation.
 We did not try them, because `pg_upgrade` needs equal sizes and existing ledgers have 16 MB.
 
+### A slow link beside a dead node
+
+If the old primary stays down and the other two have a round trip of 600 ms, reservations stopped for 15.7 s at 8,000 operations/s, and for 14.7 s at 1,000. **The aim of 8 s is missed.** The second run's logs show where the time goes:
+
+| Step | Seconds |
+|---|---|
+| The election, and the news of it | 0.5 |
+| The standby's connection, the history file and the first request | 4.3 |
+| The current segment on the old timeline, 3.5 MB that the standby already has | 4.6 |
+| The change of the timeline | 1.8 |
+| The same segment on the new timeline, and the first commits | 3.5 |
+
+PostgreSQL always streams from the start of a segment. Giving the standby the history file first could save the old timeline's pass, which by calculation leaves about 10 s. That still misses the aim, and changes the files on which
+the election's safety rests, so it was not built.
+
 ## The model
 
 `tests/model/ledger_election` runs the product's `advance_voter` on three nodes, with delayed, queued and cut heartbeats, restarts with any earlier
@@ -109,6 +124,8 @@ about once in eight rounds, and clones the standby.
 Our own soak then failed in its 52nd round, for another reason. A standby stayed attached to a primary that restarted with an old disk, and streamed from the server that replays the WAL
 at a node's start. That server's shutdown waits until its standby confirms exactly the position that it has sent, and this standby was ahead. So the node never finished its start, and the other two
 needed it. A standby now connects only to a primary (`target_session_attrs`), and that shutdown has a timeout.
+
+After that fix, `--seed 2 --rounds 48` recovered in every round, after 5.8 s in the median and 38 s at most, and lost or doubled nothing. That was before [rows moved to buffers](ledger-throughput.md).
 
 ## What failed on the way
 

@@ -85,7 +85,7 @@ Lists took 0.04 to 0.6 s in that run at 8,000 operations/s, soon after its start
 | PostgreSQL's tables, indexes and TOAST, a sample | 480 | 250 | 230 |
 
 The log has the mirror's limit. When a test made a row unreadable in one copy and zeroed **the same row** in the other, the repair took the zeroed copy for an intact one, and the service
-answered without that batch or page. A stored page holds hundreds of wallets or receipts, and the first page of a table can hold all of the log, so such a double fault now loses more than it did. A tree of the pages' hashes would turn most of these into errors, and was not built.
+answered without that batch or page. A stored page holds hundreds of wallets or receipts, and the first page of a table can hold all of the log, so such a double fault now loses more than it did. A lost batch has since become an error, and a lost page is [a known issue](bugs/pages-7-page-lost-in-both-copies.md).
 
 Of eight defects that we put into the log's code, the first tests found five. The other three now fail a test too.
 
@@ -122,6 +122,7 @@ earnings, and the SQL of the audit and of the self-dealing report can go, about 
 - Reading the code found two more. A cache that was discarded during the retention could have made a page look exported, and a standby of a restored dump would have reported its foreign record of commits as damage.
 
 ## Not built
+Pages in buffers with compiled loops [came later](ledger-throughput.md).
+
 - Overlapping a batch's rules with the previous commit. The saturated service is idle for 15% of the time.
-- Pages in arrays with compiled kernels, which would remove at most the quarter that is cache misses.
 - A repair of single pages, and an import of old receipts.
