@@ -65,3 +65,56 @@ A test with about 100 unusual schemas found two cases in which a finished answer
 llguidance's lenient mode still refuses 64-bit bounds and many patterns, so one such tool failed a whole request. We first removed only lookarounds. Now every group of keywords that fails by itself is removed from a tool that is not strict.
 Clamping a wide bound to 2⁵³ would keep answers valid, but would force a wrong value where a 64-bit id is meant.
 
+The caches of compiled grammars were first shared by all wallets. A request without credits then learned from its 402, after 7 to 34 ms instead of 130 to 332, that another wallet uses 50 given tools.
+They are now kept by wallet, so each wallet's first use of a schema on a process costs about 10 ms in a child process.
+
+## Costs
+
+All runs had three routers on three cores of a machine with much other work, so only large differences mean anything.
+
+**Router CPU under load,** with the grammar processes: `evening-peak` at scale 0.03, about 500 streams per process, with `constrained_share` 0 and 1. The runs alternated, in this order.
+
+| Code | Plain, µs per token | With a schema |
+|---|---|---|
+| Each batch of runs is sent at once, and every first token gets an entry of its own | 14.3 | 20.9 |
+| One request per tick, and only a replacement's first token gets such an entry | 29.2, 16.4 | 18.3, 17.8 |
+| Caches by wallet, with 150 wallets | 12.9 | 68.5 |
+
+The two changes of the second row were made together. A test suite began on the same cores during the run with 68.5, whose load generator lagged by 1.3 s, and the one with 29.2 was disturbed too. So the last row says nothing about the caches.
+Against the quietest plain runs, 12.9 and 14.3, a schema costs 1.24 to 1.42 times as much. The median added latency rose from 50 and 62 ms to 108 and 111 ms, which is the extra tick.
+
+**With 100 streams per process,** through Chat Completions, and before the second row's changes (`python -m benchmarks.structured_output`, three rounds):
+
+| Answer | µs per token |
+|---|---|
+| Plain | 45.5, 52.1, 52.7 |
+| Schema | 65.8, 63.3, 68.5 |
+| Text, with ten tools offered | 74.9, 66.7, 64.1 |
+| A call | 75.3, 65.1, 65.9 |
+
+The grammar processes took 7 to 9 µs of that. In the first round, tools exceeded the 1.5 times that we allowed.
+
+**A plain request** took 24,596 bytecodes before the feature and 24,819 after it (`benchmarks.request_cost`). A plain token costs one more comparison in the writers' loop and two in the readers'.
+
+**Handoffs,** when the workers of 300 streams all close their connections, as the median and the longest stall in ms:
+
+| Round | Plain | Schema | Call |
+|---|---|---|---|
+| 1 | 121, 232 | 121, 226 | 123, 225 |
+| 2 | 122, 195 | 122, 198 | 126, 227 |
+| 3 | 144, 306 | 146, 193 | 147, 214 |
+
+**Beside 12 hostile streams** of one wallet, the longest wait between two chunks of any other stream, in ms. Each row is one run.
+
+| Other streams | Beside an ordinary schema | Beside a slow `anyOf` | Beside the endless pattern |
+|---|---|---|---|
+| 150 plain; 150 with a schema | 82; 104 | 120; 122 | 116; 149 |
+| 20 plain; 20 with a schema | 53; 56 | 53; 57 | 55; 55 |
+
+The slow streams completed. The endless ones failed after 35 to 85 s, because each may use 3 s of its wallet's process.
+
+## What remains
+
+- Verified tokens wait for the next tick. Sending them for verification right after the read, and waiting briefly before the proposal, could save it.
+- A simulated worker compiles a grammar in its event loop, so a schema that takes long delays that worker's other streams once.
+- More than eight isolated wallets share processes, and can then delay each other.
