@@ -48,6 +48,7 @@ def list_safety_mutations(hosts: list[HostRecord]) -> Iterator[Mutation]:
     yield "settled_once", request.receipt_responses[-1][1], "charged", row["charged"] - 1
     yield "charge", row, "charged", row["charged"] + 1
     yield "charge", row, "token_count", row["token_count"] + 1
+    yield "charge", host, "prices", host.prices | {"unused": {"output_credits_per_token": 2}}
     yield "usage", host.usage[request.wallet_id], "charged", host.usage[request.wallet_id]["charged"] + 1
     yield "refund", row, "refunded", row["charged"]
     yield "payee", row, "paid_worker_id", first["worker_id"]

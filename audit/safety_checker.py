@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from audit.records import (
     CHANGING_MODEL,
     MODEL_FINGERPRINT,
+    PRICES,
     Assignment,
     FaultRecord,
     FinalStream,
@@ -56,6 +57,7 @@ def merge_resumed_epochs(assignments: list[JsonObject]) -> list[JsonObject]:
     ]
 
 
+DEFAULT_PRICE = {"output_credits_per_token": 1, "prompt_credits_per_thousand_tokens": 0, "worker_share_percent": 100}
 USAGE_SUMS = "prompt_token_count", "token_count", "charged", "refunded", "paid_amount"
 
 
@@ -84,6 +86,7 @@ class SafetyChecker:
             self.require("nodes_recover", not self.faults.failures, "cluster", failures=self.faults.failures[:3])
         for host in self.hosts:
             self.require("coverage", any(request.end_time for request in host.requests), "no stream ended")
+            self.check_prices(host)
             for request in host.requests:
                 self.check_request(host, request)
             self.check_response_calls(host)
@@ -225,6 +228,12 @@ class SafetyChecker:
         for seen in self.assignments.get(receipt, []):
             observed = (seen.worker_id, seen.epoch, seen.start_offset, seen.prefix_checksum)
             self.require("prefix", observed in expected_assignments, receipt, seen=observed, journal=assignments)
+
+    def check_prices(self, host: HostRecord) -> None:
+        """The expected amounts use the prices that a router listed, so those must be the configured ones."""
+        for model in host.prices.keys() | PRICES.keys():
+            price, expected = (DEFAULT_PRICE | prices.get(model, {}) for prices in (host.prices, PRICES))
+            self.require("charge", expected.items() <= price.items(), model, price=price, expected=expected)
 
     def check_settlement(self, host: HostRecord, receipt: str, final: FinalStream, row: JsonObject | None) -> None:
         if not self.require("settled_once", row and row["state"] == "settled", receipt, row=row):

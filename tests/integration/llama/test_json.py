@@ -95,10 +95,10 @@ async def test_workers_draws_have_the_distribution_of_the_server_with_the_whole_
             completions[:] = completions or [await server.client.complete(0, context, 1, settings, False)]
             return completions[0]
 
-        for index in range(2000):
+        for index in range(10_000):
             counts.update((await sampler.sample_token(complete_once, settings, context, mask, b"%d" % index)).tokens)
         assert len(counts) > 1 and counts.keys() <= expected.keys()
-        assert {token_id: counts[token_id] / 2000 for token_id in expected} == pytest.approx(expected, abs=0.035)
+        assert {token_id: counts[token_id] / 10_000 for token_id in expected} == pytest.approx(expected, abs=0.015)
 
 
 @pytest.mark.parametrize("text_length", [100, 102])

@@ -18,6 +18,8 @@ RECOVERY_SECONDS = 4.0
 """The time after a fault, or after a worker's move to another router, in which no latency is expected."""
 ATTACHMENT_SECONDS = 0.5
 """The time in which a new reader gets the tokens that waited at the worker, beyond that worker's round trip."""
+EXTENSION_SECONDS = 0.5
+"""The time in which the result of a reservation's extension reaches the leader and its journal."""
 TICK_SHARES = (1.1, 1.1, 0.0, 0.35)
 """The waits of a token: for a flush of its worker's process and of its leader, and for each of two writes."""
 COMMIT_SECONDS = 0.008
@@ -51,7 +53,6 @@ def check_latency(cluster, stream, limit_seconds=inf):
     if stream.request.constraint:  # Its tokens wait for their verdict, and then for the leader's next flush.
         max_added_seconds += GRAMMAR_PROCESS_SECONDS + max(TICK_SHARES[1] * flush_seconds, cluster.min_flush_seconds)
     emissions, checked_count = list_emissions(cluster, stream), 0
-    first_reserved_count = cluster.ledger.first_token_counts[stream.receipt]
     for response in stream.list_responses():
         for offset, arrived_at in _list_arrivals(stream, response):
             worker, emitted_at, is_assigned = emissions[offset]
@@ -67,9 +68,9 @@ def check_latency(cluster, stream, limit_seconds=inf):
                 is_assigned
                 and deadline < min(response.closed_at, response.paused_at)
                 and not cluster.fault_log.has_fault((ROUTERS, worker), calm_since, deadline)
-                # Only the tokens beyond a partial reservation depend on the ledger.
                 and not (
-                    offset >= first_reserved_count and cluster.fault_log.has_fault((LEDGER,), calm_since, deadline)
+                    cluster.fault_log.has_fault((LEDGER,), calm_since, deadline)
+                    and _has_faulty_extension(cluster, stream, offset)
                 )
                 and not any(calm_since < time < deadline for time in worker.dial_times[1:])
             ):
@@ -170,6 +171,15 @@ def list_emissions(cluster, stream):
             times = [max(time, state.assigned_at or 0) for time in state.emit_times[:token_count]]
             emissions += [Emission(worker, time - START_MONOTONIC_TIME, bool(job.epoch)) for time in times]
     return emissions
+
+
+def _has_faulty_extension(cluster, stream, offset):
+    """Return whether an extension reserved the token at `offset`, and a fault may have delayed or lost its result."""
+    return any(
+        offset in offsets
+        and cluster.fault_log.has_fault((LEDGER, ROUTERS), time - RECOVERY_SECONDS, time + EXTENSION_SECONDS)
+        for time, offsets in cluster.ledger.extensions.get(stream.receipt, ())
+    )
 
 
 def _list_arrivals(stream, response):

@@ -95,14 +95,16 @@ def test_another_wallets_equal_prompt_is_placed_and_timed_as_if_nothing_were_cac
     assert probe(cached_topic=1) == probe(cached_topic=2)
 
 
-def test_scope_differs_between_wallets_and_between_workers():
+def test_scope_differs_between_wallets_and_between_workers_and_names_no_wallet():
     cluster = start_cluster([1, 0, 0])
     clients = [run_turn(cluster), run_turn(cluster, wallet_id=OTHER_WALLET_ID), run_turn(cluster, topic=2)]
     cluster.workers[0].drop()
     cluster.add_worker(router=cluster.routers[0], cache_tokens=0)
     cluster.advance_time(2)
     clients.append(run_turn(cluster))
-    assert len({state.job.cache_scope for client in clients for _, state in list_jobs(cluster, client)}) == 3
+    scopes = [state.job.cache_scope for client in clients for _, state in list_jobs(cluster, client)]
+    assert list(map(scopes.index, scopes)) == [0, 1, 0, 3]
+    assert not any(client.request.wallet_id.encode() in scope for client in clients for scope in scopes)
 
 
 @pytest.mark.parametrize("fault", ["worker", "router", "pause"])
