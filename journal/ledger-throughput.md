@@ -52,6 +52,7 @@ The costs are half a second and about 100 MB for Numba in each service, and 6 s 
 
 ## End to end
 `python -m benchmarks.ledger_throughput DIR --log --rates 26000 --seconds 15 --wallets 500000` completed 18,600 operations/s. Its 64 clients and another ledger's fault test shared its four cores, and it had no standby.
+A run with 10 million wallets and two standbys, at a load average of 66, gave the service only 0.31 cores. It completed 4,800 of 16,000 operations/s, and its start took 33 s.
 
 **No run of ten minutes at full size was completed.** The one attempt on a quiet machine ran out of time. Creating 10 million wallets took 300 s, because each has a row in `transfers`, and the first audit took 131 to 234 s.
 That attempt did show starts of 47 to 74 s, which led to change 5. Use a prepared directory and `--no-audit` for such a run.
