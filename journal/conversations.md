@@ -75,6 +75,12 @@ sent and most of its time has standbys. Rows of one group ran at the same time. 
 **Misses.** In the first row, a turn that returned to its router within 120 s hit in 84% of cases before the storm, and in 75% from then on. A full holder without memory for an extra sequence caused 11 and 19 points.
 Half of the turns after 200 to 300 s hit, and a quarter of those after 300 to 400 s. The cost for the last slot was meant for the full holders, gained 0.5 points, and was removed.
 
+**After a storm.** In the second row, 42 to 46% hit in the minutes before the storm, and 41 to 43% during and after it. The first row fell from 58% to 47% while standbys ran, and to 34% in the minute after the burst, when the run ends.
+Neither fleet collapsed, but no run lasted until the standbys stopped, so the return to the earlier rate is not shown.
+
+**The final code** is in [the manual](../docs/performance.md#conversations), from runs on a saturated machine. Against the first two rows, the two costs lowered the long workload's rejections from 2.2 to 1.2% and its discarded time from 8.7 to 3.4%.
+The eviction rule's gain did not appear in `conversations`, with 52.9 against 53.3%. Other costs of placement changed between those runs too.
+
 ## What remains
 
 - Caches cost the routers 6% more CPU per token. We expect that relays between a router's processes cause most of it, and have not profiled it.
