@@ -45,6 +45,18 @@ no violation. Each cell has the new code first. It lacks the read-ahead, and inc
 | 7102 | 14.6, 20.2 | **0.72** | 120, 100 | 1.12, 1.17; 2.36, 2.62 | 0.152, 0.116; 0.249, 0.259 |
 | 7103 | 14.2, 19.9 | **0.71** | 120, 103 | 1.15, 1.20; 2.43, 2.74 | 0.151, 0.127; 0.250, 0.263 |
 
+**Both targets are missed.** `storm-with-router-crash` on 16 routers ran as in [the earlier series](cheaper-routers.md#the-storm-on-16-routers), at commit 5a08259b, which has all changes and features. All six runs were valid and had no violation.
+
+| Seed | Server µs per token | Ratio, against a target of 0.75 | Added latency p99, ms | First token p99, s | Storm stall p99, s | Unaffected stall p50; p99, s |
+|---|---|---|---|---|---|---|
+| 5101 | 20.1, 25.5 | **0.79** | 122, 118 | 2.86, 2.64 | 0.96, 0.98 | 0.204, 0.194; **0.473**, 0.275 |
+| 5102 | 18.8, 25.8 | **0.73** | 120, 118 | 2.87, 2.65 | 0.81, 0.98 | 0.204, 0.196; 0.258, 0.288 |
+| 5103 | 18.6, 23.5 | **0.79** | 120, 106 | 2.87, 2.72 | 0.79, 1.00 | 0.204, 0.193; 0.295, 0.335 |
+
+The earlier series had 0.75 and 0.82 on another machine, so these runs do not prove a gain in the storm. Its first token was as slow at p99. The 0.473 s was not investigated.
+
+Prices, tools and cache-aware placement add about 0.5 points to a plain stream in functions of their own, and none over 0.1. In one profiled run each, Chat Completions had 97 points and the native API 96.
+
 ## Tried without a gain
 | Attempt | Result |
 |---|---|
