@@ -13,7 +13,7 @@ from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import router_core
 from nobleflow.scheduling.messages import JobReport, RelayRuns
 from nobleflow.streams.messages import Query, Subscribe
-from nobleflow.streams.segments import allocator, table
+from nobleflow.streams.segments import table
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.responses import Response
 from tests.simulation.cluster.routers import RouterProcess
@@ -239,16 +239,3 @@ def test_one_followers_link_reset_does_not_depose_a_running_leader(scenario):
         scenario.cluster.advance_time(0.31)
 
         assert scenario.leader.core.get_load().stream_count == STREAM_COUNT
-
-
-def test_both_followers_share_the_takeover_of_a_busy_leader(scenario, monkeypatch):
-    monkeypatch.setattr(allocator, "BUSY_STREAM_COUNT", STREAM_COUNT)
-    scenario.leader.core._allocator.seal_segment()
-    later_client = scenario.open_stream(400)
-    scenario.cluster.run_until(lambda: later_client.receipt)
-    scenario.cluster.advance_time(0.1)
-
-    scenario.leader.router.kill()
-    scenario.cluster.advance_time(0.1)
-
-    assert [item.core.get_load().stream_count for item in (scenario.successor, scenario.follower)] == [STREAM_COUNT, 1]
