@@ -11,7 +11,7 @@ The smallest cluster that answers it has 16 machines of eight cores, each with o
 Those get eight cores too, because the [mirrored ledger](ledger-mirror.md) fell behind in one of four runs on four.
 
 ## The answer
-**The routers' cores now carry the peak, but no run was valid, and both missed the targets for stalls, latency and rejections.** The first limits
+[Later runs](time-budget.md) divide the time into phases. **The routers' cores now carry the peak, but no run was valid, and both missed the targets for stalls, latency and rejections.** The first limits
 were the hosts, which took up to half of a machine's time away, and the packets of a machine whose router was gone.
 
 Both runs used Python 3.14 and the source of c86d4012 with an earlier form of c10451f2, the workers' send windows. The ledger was on tables. The machines were

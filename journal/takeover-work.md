@@ -37,9 +37,42 @@ The model has no siblings, so the last row only bounds their gain: it relieves a
 
 A takeover of fewer than 100 streams behaves as before. It fits between two ticks, and there the leader's own check is as fast as the ledger's.
 
+## On real routers
+Each row is one run [at the peak](time-budget.md#after-the-changes). They had different hosts or seeds and none was valid, so they are no pairs.
+
+| Run | Streams of a killed process | Successors led after, s | Stall p50 / p99, s |
+|---|---|---|---|
+| 2, before | | About 0.55 for one of the four | 1.24 / 1.90 |
+| 3, with the changes above | 1,000 to 1,130 | 0.17, 0.27, 0.28, **0.66** | **0.90 / 1.46** |
+| 4, with the early election, and with shifting on | 1,270 to 1,310 | 0.30, 0.32, 0.47, 0.52 | 1.13 / 2.26 |
+| 5, with alternating successors | About 1,120 | Five within 0.27; 0.59, 0.62, 0.66 | 0.98 / 1.83 |
+
+**The target of 1.1 s is missed, and the model is still too kind.** In runs 4 and 5 a successor was on the slowest machine, whose cores were 85% busy before the kill. In run 4 its passes took 0.35 s each for 2 s, which is
+long enough for repetitions again.
+
+### An early election
+The processes of a killed router close their sockets over 0.05 to 0.35 s, and in run 3 a few resets arrived only after 0.5 s. An election needed the reset at *both* followers, so one of the four
+waited for the election timeout, and then for the searches that had queued meanwhile. That quarter of the streams set the p99.
+
+Now a pre-vote says that it follows a link reset. A follower that gets one waits for only 0.2 s of its leader's silence instead of 0.5 s. A running leader's next heartbeat cancels that. In run 4 all elections
+ended within 0.34 s.
+
+### Alternating successors, which we removed
+A busy process often has a sealed segment beside its open one. Commit 70b50ad9 swapped the followers' order from one segment to the next, so that both share a takeover at no cost in ordinary operation.
+
+| Simulated: 1,270 streams, processes 50% busy, seeds 21 to 23 | Stall p50, s | p99 |
+|---|---|---|
+| One successor | 1.17, 1.02, 1.06 | 1.29, 1.23, 1.23 |
+| Two, with half of the streams each | 0.94, 0.93, 0.79 | 1.05, 1.02, 0.94 |
+| Two, with a quarter and three quarters | 0.84, 0.91, 0.86 | 1.04, 1.02, 1.04 |
+
+Run 5 did not confirm that. Three of its eight segments started to serve only after 0.6 s, probably because a first commit then waits for the other successor, which is already flooded. That was not traced.
+The gain would also hold only for about 25 s of each 60, and the workload's kill happens to fall when the two segments are equal.
+
 ## Not built
 | Option | Why not |
 |---|---|
-| Two open segments with the same followers, one for each of them to take over | It halves each successor's messages, and the earlier finding that this does not help came from the wrong costs. But each is then the other's only follower, and a second entry in every tick costs about 1.5% of all CPU time, by calculation. It is the next thing to try. |
+| Two open segments with the same followers, one for each of them to take over | It halves each successor's messages, and the earlier finding that this does not help came from the wrong costs. But each is then the other's only follower, and a second entry in every tick costs about 1.5% of all CPU time, by calculation. |
+| Choosing the followers by their machines' headroom | The slowest machine set the p99 twice. It is the next thing to try. |
 | One subscription instead of two | The second proves that the client is still there, and billing depends on it. |
 | Finishing the first streams before starting the next | It would halve the median, and leave the p99. |

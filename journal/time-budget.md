@@ -102,3 +102,58 @@ The machines were busy, so each needs less to do: any CPU saved is slack against
 
 ## After the changes
 **The question:** with bounded slot searches, the [lighter takeover](takeover-work.md) and cheaper routers, do the stalls meet their targets on the same set-up, with shifting off and on? The takeover needs 64 processes at the peak's density, which one machine cannot hold.
+
+**They do not.** All three runs had the same 20 machines, which were not those of runs 1 and 2, and all are invalid. Run 3 used ac378c4f, run 4 the source of 11bfaf2c, and run 5 70b50ad9.
+
+| | Run 3 | Run 4 | Run 5 | Target |
+|---|---|---|---|---|
+| Seed; shifting | 3203; off | 3204; on, the default | 3205; off | |
+| Late load processes, of 67; the worst | 12; 4% | 24; 17% | 10; 18% | 0; 2% |
+| Tokens/s; interruptions; unplanned exits | 2,329,000; 0; 0 | 2,364,000; 0; 0 | 2,197,000; 0; 0 | |
+| Violations, all of them late keepalives | 845 | 1,361 | 5 | 0 |
+| Rejected for overload | 1.13% | 0.15% | 6.86% | 0.1% |
+| Stall p99: storm; burst; killed router, s | 1.22; 1.63; 1.46 | 1.54; 1.44; 2.26 | 1.29; 2.90; 1.83 | 0.9; 1.6; 1.1 |
+| Unaffected streams, p50 / p99, s | 0.21 / 0.53 | 0.23 / 0.86 | 0.21 / 0.64 | |
+| Added latency p50 / p99, ms | 86 / 253 | 100 / 289 | 84 / 280 | p99 150 |
+| First token p50 / p99, s | 1.35 / 3.57 | 1.37 / 3.48 | 1.53 / 4.04 | |
+| False handoffs per 1,000 streams; mean answer, s | 3.3; 17.3 | 3.6; 17.6 | 2.8; 17.2 | |
+| µs per token: routers; ledger | 16.9; 0.6 | 17.7; 0.6 | 17.2; 0.6 | |
+| Stalls of an event loop by its own code | 214 | 212 | 291 | |
+
+With default settings, run 4 is far better than run 1: its storm p99 is 1.54 s instead of 8.70, and it has a quarter of the false handoffs. It also dropped far fewer packets, so the changes may not be the whole cause.
+The routers' CPU time per token did not fall from run 2, although it did [on one machine](../docs/performance.md#cpu-and-latency).
+
+The table again, for run 3:
+
+| | Typical (p50) | p99 | Slowest 1% | Limit (p50) |
+|---|---|---|---|---|
+| **Answer** | **13.65** | **58.5** | **63.5** | 9.61 |
+| **First token** | **1.35** | **3.56** | **4.15** | 0.85 |
+| - admission, until the worker has the prompt | 0.22 | 2.04 | 1.60 | |
+| - worker's queue and prefill | 0.76 | 2.43 | 1.99 | |
+| - report, journal and write | 0.10 | 0.26 | 0.15 | |
+| **Stall in the storm** | **0.46** | **1.37** | **2.11** | 0.03, or 0.33 with the prefill |
+| - replacement's queue and prefill | 0.30 | 1.07 | 1.53 | |
+| **Stall in the burst** | **0.90** | **1.61** | **1.85** | 0.04, or 0.77 with the prefill |
+| **Stall after the router's kill** | **0.92** | **1.47** | **1.57** | 0.15 |
+| - routers: takeover, journal and write | 0.45 | 1.16 | 1.13 | |
+
+| From the fault until all of a router's stalled streams had a token, s | Half of the routers | 90% | The last | The long tail |
+|---|---|---|---|---|
+| The kill | 1.54 | 1.69 | 1.71 | 0.02 |
+| A loss in the storm | 1.79 | 2.55 | 4.57 | 2.02 |
+| A loss in the burst | 1.74 | 2.28 | 3.11 | 0.83 |
+
+The routers' cores spent 37 to 54% of the time in user code and 23 to 28% in the kernel. They waited for the disk for 1 to 2%, lost 2 to 11% to their hosts, and were idle for 15 to 36%. In both long tails the
+last router was the one whose machine sent half of its load's packets through the tunnel, and dropped 27,000 of them.
+
+## What stands in the way
+- **Stolen time.** In run 3, 12 of the 16 routers' machines lost over 30% of their time in some samples of 2 s, and one lost 75%. A router that needs 65% of its cores cannot absorb that, and the load beside it is late too, which
+  makes the run invalid. In run 5 one machine lost 23% on average, and had 78% of the slowest unaffected streams. The ten routers with the least trouble had a storm p99 of 0.72 to 0.94 s.
+- **The ledger has only twice the capacity that the peak needs.** Its service used 0.7 cores for 8,000 operations/s from 64 processes with TLS. While its host took half of the time, for 20 s in run 3 and
+  60 s in run 5, it fell behind, and that caused most of their rejections.
+- **Added latency has no slack.** Even the two best routers of runs 3 and 5 had a p99 of 145 to 152 ms. A shorter tick needs CPU time that they do not have.
+- **The test network.** The killed router's machine sends about 46,000 packets/s all the time, near its tunnel's limit. It had 843 of run 3's violations and 1,213 of run 4's.
+- **Prefill** is two thirds of a typical stall in the storm, and four fifths in the burst. Only more standbys shorten it.
+
+So a valid run needs either dedicated machines, or routers and a load generator that are about half as expensive.
