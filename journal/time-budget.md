@@ -148,7 +148,7 @@ The routers' cores spent 37 to 54% of the time in user code and 23 to 28% in the
 last router was the one whose machine sent half of its load's packets through the tunnel, and dropped 27,000 of them.
 
 ## What stands in the way
-- **Stolen time.** In run 3, 12 of the 16 routers' machines lost over 30% of their time in some samples of 2 s, and one lost 75%. A router that needs 65% of its cores cannot absorb that, and the load beside it is late too, which
+- **Stolen time.** In run 3, 11 of the 16 routers' machines lost over 30% of their time in some samples of 2 s, and one lost 75%. A router that needs 65% of its cores cannot absorb that, and the load beside it is late too, which
   makes the run invalid. In run 5 one machine lost 23% on average, and had 78% of the slowest unaffected streams. The ten routers with the least trouble had a storm p99 of 0.72 to 0.94 s.
 - **The ledger has only twice the capacity that the peak needs.** Its service used 0.7 cores for 8,000 operations/s from 64 processes with TLS. While its host took half of the time, for 20 s in run 3 and
   60 s in run 5, it fell behind, and that caused most of their rejections.
