@@ -176,6 +176,10 @@ def convert_tool_messages(model: ModelConfig, messages: list[ChatMessage]) -> li
         calls = [msgspec.structs.replace(call, id=_convert_call_id(call.id)) for call in message.tool_calls or ()]
         call_id = None if message.tool_call_id is None else _convert_call_id(message.tool_call_id)
         converted_messages.append(ChatMessage(message.role, message.content, calls or None, call_id))
+    if messages[-1].tool_calls:
+        # llama-server continues a final assistant message, and omits its calls from the prompt.
+        text = "the last message must not have tool_calls; append each call's result, or remove the calls"
+        raise RequestError("invalid", text, "messages")
     return converted_messages
 
 

@@ -288,9 +288,24 @@ async def test_key_of_a_request_with_other_tools_conflicts(api, sdk):
 async def test_native_api_takes_a_call_without_content(api, sdk, fields):
     api.stream_service.set_answer("Hi")
     call = {"id": "abcdefghi", "type": "function", "function": {"name": "greet", "arguments": "{}"}}
+    result = {"role": "tool", "tool_call_id": call["id"], "content": "ok"}
     for message, expected_status in (({"tool_calls": [call]}, 200), ({}, 400)):
-        body = REQUEST | {"messages": [*MESSAGES, {"role": "assistant", **message, **fields}]}
+        body = REQUEST | {"messages": [*MESSAGES, {"role": "assistant", **message, **fields}, result]}
         response = await api.send_request("POST", "/v1/streams", json=body)
         await response.read()
         assert response.status == expected_status
     assert get_generation_request(api).messages[1].content == ""
+
+
+@pytest.mark.parametrize("path", ["/v1/streams", "/v1/chat/completions", "/v1/responses"])
+async def test_calls_in_the_last_message_are_refused(api, sdk, path):
+    function = {"name": "greet", "arguments": "{}"}
+    if path == "/v1/responses":
+        body = {"model": MODEL.name, "input": [*MESSAGES, {"type": "function_call", "call_id": "a", **function}]}
+    else:
+        calls = [{"id": "a", "type": "function", "function": function}]
+        body = REQUEST | {"messages": [*MESSAGES, {"role": "assistant", "content": "Yes", "tool_calls": calls}]}
+
+    response = await api.send_request("POST", path, json=body)
+
+    assert response.status == 400 and "the last message must not have tool_calls" in await response.text()
