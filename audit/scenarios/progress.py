@@ -50,13 +50,23 @@ async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) 
         await testbed.cluster.wait_for_recovery(testbed.routers, 40)
 
 
+async def open_stream_once_disk_is_healthy(testbed: ClusterTestbed, api_key: str) -> tuple[Reading, asyncio.Task]:
+    """A disk counts as slow for a while after a freeze, which is tolerated only until the third router returns."""
+    body, deadline = build_body(3000, model=MAIN_MODEL), time.time() + 30
+    while True:
+        reading, task = testbed.open_stream(api_key, body, router_url=testbed.api.router_urls[0])
+        await wait_until(lambda reading=reading, task=task: reading.get_next_offset() or task.done())
+        if reading.get_next_offset():
+            return reading, task
+        assert "disk is slow" in reading.error and time.time() < deadline, f"{reading.status=}, {reading.error=}"
+        await asyncio.sleep(0.5)
+
+
 async def check_only_one_member_can_write(testbed: ClusterTestbed) -> None:
     await testbed.start_service(3)
     for index, method_name in enumerate(["set_writes_failing", "set_disk_frozen"] * 2):
         api_key = await testbed.create_wallet(f"user-{index}")
-        body, url = build_body(3000, model=MAIN_MODEL), testbed.api.router_urls[0]
-        reading, task = testbed.open_stream(api_key, body, router_url=url)
-        await wait_until(reading.get_next_offset)
+        reading, task = await open_stream_once_disk_is_healthy(testbed, api_key)
         members = await testbed.list_members(reading.receipt)
         await members[2].kill()
         await getattr(members[index // 2], method_name)(True)
