@@ -86,3 +86,15 @@ So a machine's packets follow the clients and workers that leave it, at 20 and 4
   another process. A process has no URL to which they could be redirected.
 - **A spare's renewal costs about 250 µs,** or 1.5 points with the other urgent input, because a `hello` on that socket must be read at once. The interval cannot grow much: proxies close idle tunnels, ours after 30 s.
 - **The latency budget is spent.** The p99 is 120 ms of 125, so neither the reads nor the writes can become rarer.
+
+## With all features, alternately
+e8db369c against 0.4.0, alternately on a quiet 32-core machine with Python 3.11 and TLS: `evening-peak` at scale 0.13 on eight routers, `--duration 55 --warmup 33`, seeds 6101 to 6103. No run had a violation.
+The third run of 0.4.0 was invalid, and the host was contended during that pair.
+
+| | e8db369c | 0.4.0 |
+|---|---|---|
+| Server µs per token | 13.3, 12.9, 16.6 | 20.7, 18.5, 21.7 |
+| Added latency p99, ms | 117, 116, 124 | 102, 92, 263 |
+| Unaffected stall p50 / p99, s | 0.15 / 0.25, 0.15 / 0.25, 0.20 / 0.27 | 0.12 / 0.26, 0.11 / 0.26, 0.19 / 0.42 |
+
+The ratios are 0.64, 0.70 and 0.76. Side by side, where both releases compete for the machine, an earlier commit had 0.71 to 0.74.

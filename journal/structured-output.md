@@ -83,6 +83,9 @@ All runs had three routers on three cores of a machine with much other work, so 
 The two changes of the second row were made together. A test suite began on the same cores during the run with 68.5, whose load generator lagged by 1.3 s, and the one with 29.2 was disturbed too. So the last row says nothing about the caches.
 Against the quietest plain runs, 12.9 and 14.3, a schema costs 1.24 to 1.42 times as much. The median added latency rose from 50 and 62 ms to 108 and 111 ms, which is the extra tick.
 
+**On a quiet machine, with the caches by wallet** (e8db369c, the same workload with TLS, side by side, three valid rounds), the routers took 14.0, 13.4 and 16.2 µs per plain token, and 21.0, 21.2 and 27.0 with a schema.
+That is 1.50, 1.58 and 1.67 times as much, so **the target of 1.5 is missed.** The added latency's p99 was 168, 169 and 254 ms, against 112 to 115.
+
 **With 100 streams per process,** through Chat Completions, and before the second row's changes (`python -m benchmarks.structured_output`, three rounds):
 
 | Answer | µs per token |
