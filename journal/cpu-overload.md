@@ -49,3 +49,7 @@ The new side has the release's other savings too. The machine's load average ros
 
 That demand is three to four times what was delivered, and in two runs the queue still overflowed. Clients that retry for ever then still accumulate, only more slowly. The bug's own command, on cores at full speed, was not repeated.
 Unit tests on a simulated CPU clock cover each of the four changes. No test closes the loop with retrying clients.
+
+## Newest first harmed users during a flood
+The queue also reversed its order when an anonymous flood from the users' address made items expire. The flood's new connections then overtook each user's. In `floods.many_headers` the slowest
+request took 3.0 to 4.8 s in six runs, against 2.8 to 3.1 s without the reversal, and the scenario failed once. The order is now reversed only if users cause at least a tenth of the queue's work. The overload was not measured again.

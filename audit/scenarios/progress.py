@@ -52,7 +52,7 @@ async def check_failing_leader_disk_then_dead_follower(testbed: ClusterTestbed) 
 
 async def open_stream_once_disk_is_healthy(testbed: ClusterTestbed, api_key: str) -> tuple[Reading, asyncio.Task]:
     """A disk counts as slow for a while after a freeze, which is tolerated only until the third router returns."""
-    body, deadline = build_body(3000, model=MAIN_MODEL), time.time() + 30
+    body, deadline = build_body(3000, model=MAIN_MODEL), time.time() + 5
     while True:
         reading, task = testbed.open_stream(api_key, body, router_url=testbed.api.router_urls[0])
         await wait_until(lambda reading=reading, task=task: reading.get_next_offset() or task.done())

@@ -65,10 +65,11 @@ class ReadQueue(Generic[Item]):
             elif self._queued_times.pop(item := heappop(items)[2], None) is not None:
                 yield item
 
-    def take_expired_items(self, now: float) -> list[Item]:
+    def take_expired_items(self, now: float, *, is_flood: bool = False) -> list[Item]:
+        """A flood does not reverse the order, because its endless new items would overtake each user's."""
         expired = takewhile(lambda entry: now - entry[1] > MAX_QUEUED_SECONDS, self._queued_times.items())
         expired_items = [item for item, _ in expired]
-        if expired_items:
+        if expired_items and not is_flood:
             self._newest_first_until = max(self._newest_first_until, now + MAX_QUEUED_SECONDS)
         for item in expired_items:
             del self._queued_times[item]

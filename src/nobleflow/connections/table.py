@@ -51,6 +51,7 @@ _HANDLE = Struct("q")
 _ACCEPT_SECONDS = 50e-6
 _NEW_CONNECTION_READ_COUNT = 3
 """Two for a TLS handshake, and one for the request head."""
+_MAX_FLOOD_USER_SHARE = 0.1
 _MIN_TASK_SECONDS = 100e-6
 _PRIORITY_SECONDS = 0.002
 """A connection that has used less than this is read before its cause's new handshakes."""
@@ -384,7 +385,8 @@ class ConnectionTable:
         self._check_timer = self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_timeouts)
         now = time.monotonic()
         self._backlog_user_share = self._measure_user_share() * (self._read_queue.compute_wait(now) > BACKLOG_SECONDS)
-        self._drop_connections(self._read_queue.take_expired_items(now), "queue_timeout")
+        is_flood = self._backlog_user_share < _MAX_FLOOD_USER_SHARE
+        self._drop_connections(self._read_queue.take_expired_items(now, is_flood=is_flood), "queue_timeout")
         self.causes.remove_unused_causes(now)
         self._may_have_evictable_connection = True
 

@@ -276,3 +276,12 @@ async def test_full_table_evicts_the_oldest_unused_connection_of_the_largest_cau
             protocol.is_in_use = True
         assert await asyncio.to_thread(server.connect_socket().recv, 1) == b""
         assert +server.table.drop_counts == {"evicted": 2, "refused": 1}
+
+
+def test_flood_does_not_reverse_the_queue():
+    queue, cause = ReadQueue(serves_newest_first=False), CpuUsageBySender().acquire_cause("source")
+    queue.add_item("x", cause, 0, now=0.0)
+    assert queue.take_expired_items(4.5, is_flood=True) == ["x"]
+    for item in "ab":
+        queue.add_item(item, cause, 0, now=4.5)
+    assert "".join(queue.take_items()) == "ab"
