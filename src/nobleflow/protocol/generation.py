@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta, Struct, structs
 
+from nobleflow.protocol.audits import ModelAudit
 from nobleflow.protocol.model_source import ModelSource
 from nobleflow.protocol.prices import ModelPrice
 from nobleflow.protocol.reasoning import ReasoningFormat
@@ -24,6 +25,8 @@ CAPABILITIES = (GRAMMAR,)
 """What a worker may declare, and a request may need. A request needs at most one, so a later one may imply others."""
 CAPABILITIES_CLUSTER_VERSION = 2
 """An earlier leader would give the stream to any worker."""
+AUDITABLE: Final = "auditable"
+"""What a worker declares if it obeys `is_auditable`. The pool of a model with audits admits no other worker."""
 
 MAX_TOKEN_ID = (1 << 31) - 1
 TokenId = Annotated[int, Meta(ge=0, le=MAX_TOKEN_ID)]
@@ -58,6 +61,8 @@ class GenerationRequest(Struct, omit_defaults=True):
     """The whole answer must match it. See protocol/grammars.py."""
     tools: str | None = None
     """For the chat template: the `tools` of a chat completion, as JSON text."""
+    is_auditable: bool = False
+    """The model has audits, so `seed` is set, and each token must be the one that an auditor derives from it."""
 
     def count_tool_bytes(self) -> int:
         """Count what a chat template renders beside the messages' content."""
@@ -126,6 +131,8 @@ class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):
     price: ModelPrice = ModelPrice()
     source: ModelSource | None = None
     """With it, a worker gets the model and runs llama-server by itself."""
+    audit: ModelAudit | None = None
+    """With it, every stream has a seed, and an auditor scores a sample of them."""
 
     def compute_fingerprint_digest(self) -> bytes:
         return compute_fingerprint_digest(self.fingerprint)
