@@ -12,11 +12,19 @@ from nobleflow.cli.ledger_access import COMMAND_TIMEOUT_SECONDS, LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.ledger import GetUsage
-from nobleflow.protocol.usage import MAX_USAGE_ROWS, USAGE_DIMENSIONS, UsageRow, build_user_label, parse_dimensions
+from nobleflow.protocol.usage import (
+    MAX_USAGE_ROWS,
+    USAGE_DIMENSIONS,
+    UsageRow,
+    build_user_label,
+    parse_dimensions,
+    round_start_time,
+)
 
 app = typer.Typer()
 
 _SUM_COLUMNS = "requests", "prompt tokens", "tokens", "charged", "refunded", "paid"
+_GROUP_BY_HELP = f"One row for each combination of these. Default: {','.join(USAGE_DIMENSIONS)}, or hour,model if many."
 
 
 @app.command("usage")
@@ -28,20 +36,21 @@ def show_usage(
     user: Annotated[str | None, typer.Option(help="Only the requests with this `user`.")] = None,
     model: Annotated[str | None, typer.Option(help="Only this model's.")] = None,
     hours: Annotated[float, typer.Option(min=0, help="The period, up to now.")] = 24,
-    group_by: Annotated[str, typer.Option(help="One row for each combination of these.")] = ",".join(USAGE_DIMENSIONS),
-    timeout_seconds: Annotated[float, typer.Option(min=1, help="Without --wallet-id, it reads every receipt.")] = 600,
+    group_by: Annotated[str | None, typer.Option(help=_GROUP_BY_HELP)] = None,
+    timeout_seconds: Annotated[float, typer.Option(min=1, help="For reading all wallets' receipts.")] = 600,
     as_json: JsonOption = False,
 ) -> None:
     """Add up the requests, tokens and credits of the settled streams."""
     try:
-        dimensions, user = parse_dimensions(group_by), build_user_label(user)
+        dimensions = None if group_by is None else parse_dimensions(group_by)
     except ValueError as error:
         raise ConfigError(str(error)) from None
+    since = compute_start_time(hours)
     operation = GetUsage(
-        compute_start_time(hours),
+        round_start_time(since) if hours >= 1 else since,
         wallet_id=wallet_id,
         key_id=key_id,
-        user=user,
+        user=build_user_label(user),
         model=model,
         group_by=dimensions,
         limit=MAX_USAGE_ROWS,
@@ -50,7 +59,9 @@ def show_usage(
     report = ledger.execute_long_scan(operation, timeout_seconds + COMMAND_TIMEOUT_SECONDS)
     if report.since > operation.since:
         typer.echo(f"warning: receipts before {format_time(report.since)} have expired; see the exports", err=True)
-    page, usage_rows = report, report.rows
+    page, usage_rows, dimensions = report, report.rows, report.group_by
+    if group_by is None and dimensions != USAGE_DIMENSIONS:
+        typer.echo("note: the period has too many receipts for more groups; give --wallet-id or --group-by", err=True)
     while page.next_group:
         page = ledger.execute(replace(operation, after=page.next_group), timeout_seconds + COMMAND_TIMEOUT_SECONDS)
         usage_rows += page.rows
@@ -58,7 +69,7 @@ def show_usage(
     sums = zip(*(astuple(row)[len(USAGE_DIMENSIONS) :] for row in usage_rows), strict=True)
     total = UsageRow(None, None, None, None, None, *map(sum, sums)) if usage_rows else report.total
     if as_json:
-        print_json({"since": report.since, "rows": usage_rows, "total": total})
+        print_json({"since": report.since, "rows": usage_rows, "total": total, "group_by": dimensions})
         return
     shown = [name in dimensions for name in USAGE_DIMENSIONS] + [True] * len(_SUM_COLUMNS)
     rows = [list(compress(_build_cells(row), shown)) for row in (*usage_rows, total)]

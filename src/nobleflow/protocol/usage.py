@@ -8,9 +8,13 @@ from msgspec import Struct
 MAX_USER_CHARACTERS = 128
 MAX_USAGE_ROWS = 20_000
 """The ledger encodes them between two batches."""
+USAGE_STEP_SECONDS = 60
+"""The ledger has each model's sums for periods of this length."""
 
 UsageDimension = Literal["hour", "wallet", "key", "user", "model"]
 USAGE_DIMENSIONS: tuple[UsageDimension, ...] = get_args(UsageDimension)
+SUMMED_DIMENSIONS: tuple[UsageDimension, ...] = "hour", "model"
+"""A report by these, which selects at most a model, needs only the ledger's sums."""
 UsageGroup = tuple[int, str, str, str, str]
 """A value of each dimension, with 0 or the empty string for none."""
 
@@ -36,6 +40,11 @@ def build_user_label(user: str | None) -> str | None:
     if user and len(user) > MAX_USER_CHARACTERS:
         return f"{user[: MAX_USER_CHARACTERS - 17]}~{hashlib.sha256(user.encode()).hexdigest()[:16]}"
     return user or None
+
+
+def round_start_time(unix_time: int) -> int:
+    """Return the start of its minute. A report from then on needs no receipt."""
+    return unix_time - unix_time % USAGE_STEP_SECONDS
 
 
 def parse_dimensions(text: str) -> tuple[UsageDimension, ...]:

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import astuple, replace
 
-from nobleflow.ledger.log import cache, layout
+from nobleflow.ledger.log import cache, layout, usage
 from nobleflow.ledger.rules import apply_operation, describe_receipt
 from nobleflow.ledger.service import transactions
 from nobleflow.ledger.service.retention import delete_expired_partitions
@@ -18,7 +18,7 @@ from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.identifiers import decode_receipt
 from nobleflow.protocol.keys import NO_LIMITS, KeyLimits
 from nobleflow.protocol.prices import StreamPrice
-from nobleflow.protocol.usage import USAGE_DIMENSIONS
+from nobleflow.protocol.usage import SUMMED_DIMENSIONS, USAGE_DIMENSIONS
 from tests.integration.ledger.refund_histories import build_attempt
 from tests.integration.ledger.services import raise_version, start_log
 from tests.integration.ledger.support import build_reserve
@@ -131,6 +131,10 @@ async def test_random_history_gives_the_answers_and_the_usage_of_a_ledger_in_mem
             == sum_receipts([row for row in selected if since <= row.created_at < until], USAGE_DIMENSIONS)
             != set()
         )
+    for start, end in [(since, until), (since, since + 30), (since // 60 * 60, until // 60 * 60), (since, 2**32 - 1)]:
+        rows, _ = await read_usage(service, protocol.GetUsage(start, end, model="m", group_by=SUMMED_DIMENSIONS))
+        selected = [row for row in receipts if row.model == "m" and start <= row.created_at < end]
+        assert rows == sum_receipts(selected, SUMMED_DIMENSIONS)
     keys = (await service.scan(protocol.ListKeys())).keys
     for key in (key for key in keys if key.limits != NO_LIMITS):
         rows = [row for row in receipts if (row.wallet_id, row.key_id) == (key.wallet_id, key.key_id)]
@@ -170,8 +174,28 @@ async def test_tables_refuse_prices_and_limits_and_their_receipts_count_in_the_u
 
     repeat, page = await service.commit(priced, protocol.FindKey("alice", "issued-earlier"))
     assert (repeat.status, page.is_known) == ("invalid", True)
-    assert astuple((await service.scan(protocol.GetUsage(0, wallet_id="alice"))).total)[5:] == (1, 0, 7, 7, 7, 4)
+    for operation in protocol.GetUsage(0, wallet_id="alice"), protocol.GetUsage(0, group_by=()):
+        assert astuple((await service.scan(operation)).total)[5:] == (1, 0, 7, 7, 7, 4)
     assert [wallet.wallet_id for wallet in (await service.scan(protocol.ListWallets())).wallets] == ["alice"]
+
+
+@with_sqlite_log
+async def test_report_of_many_receipts_reads_only_sums_or_is_refused_at_once(database, start_service, monkeypatch):
+    service = await start_log(start_service, database)
+    reserves = [build_reserve(model=model, created_at=int(time.time())) for model in "mmn"]
+    await service.commit(*reserves, *(protocol.Settle(reserve.receipt, 7, "w", 4) for reserve in reserves))
+    await service.commit(protocol.RefundReceipt("alice", reserves[0].receipt))
+    monkeypatch.setattr(usage, "MAX_DEFAULT_RECEIPTS", 2)
+    monkeypatch.setattr(usage, "MAX_RECEIPTS_PER_SECOND", 0.01)
+    assert (await service.scan(protocol.GetUsage(0, wallet_id="alice"))).group_by == USAGE_DIMENSIONS
+    monkeypatch.delattr(usage, "_add_receipts")
+
+    _, total = await read_usage(service, protocol.GetUsage(0, limit=1, timeout_seconds=100))
+    error = await service.scan(protocol.GetUsage(0, group_by=("user",), timeout_seconds=100))
+
+    assert total[5:] == (3, 0, 21, 21, 7, 12)
+    assert (await service.scan(protocol.GetUsage(0))).group_by == SUMMED_DIMENSIONS
+    assert "receipt_count=3 would exceed timeout_seconds=100" in error.message
 
 
 @with_sqlite_log

@@ -20,7 +20,7 @@ from nobleflow.protocol.ledger import (
     WalletInfo,
     WorkerAccount,
 )
-from nobleflow.protocol.usage import UsageRow
+from nobleflow.protocol.usage import UsageDimension, UsageRow
 
 MAX_ITEMS = 1000
 """Of a page or an enrolment. Encoding or signing them delays the process's streams by a few milliseconds."""
@@ -123,6 +123,7 @@ class UsagePage(Struct):
     total: UsageRow
     """Of all pages."""
     next: str | None
+    group_by: tuple[UsageDimension, ...]
 
 
 class CredentialList(Struct):

@@ -21,7 +21,7 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.keys import KeyLimits
 from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKind, UnixSeconds, WorkerAccount
 from nobleflow.protocol.revocations import RevocationEntry, describe_unconfirmed_revocation
-from nobleflow.protocol.usage import USAGE_DIMENSIONS, UsageGroup, build_user_label, parse_dimensions
+from nobleflow.protocol.usage import UsageGroup, build_user_label, parse_dimensions, round_start_time
 
 _SEARCH_TIMEOUT_SECONDS = 20.0
 _DEFAULT_USAGE_SECONDS = 86400
@@ -220,23 +220,23 @@ async def get_usage(
     model: ledger.Label | None = None,
     since: UnixSeconds | None = None,
     until: UnixSeconds = ledger.MAX_UNIX_SECONDS,
-    group_by: str = ",".join(USAGE_DIMENSIONS),
+    group_by: str | None = None,
     after: str | None = None,
     limit: ItemCount = 100,
 ) -> documents.UsagePage:
     """Add up the settled streams, by default of the last 24 hours. `after` is the `next` of the previous page."""
     try:
-        dimensions = parse_dimensions(group_by)
+        dimensions = None if group_by is None else parse_dimensions(group_by)
         group = msgspec.msgpack.decode(bytes.fromhex(after), type=UsageGroup) if after else None
     except (ValueError, msgspec.DecodeError) as error:
         raise RequestError("invalid", f"invalid group_by or after: {error}") from None
     if since is None:
-        since = max(int(context.ledger.get_receipt_time()) - _DEFAULT_USAGE_SECONDS, 0)
+        since = round_start_time(max(int(context.ledger.get_receipt_time()) - _DEFAULT_USAGE_SECONDS, 0))
     filters = wallet_id, key_id, build_user_label(user), model
     operation = ledger.GetUsage(since, until, *filters, dimensions, group, limit, _SEARCH_TIMEOUT_SECONDS)
     report = await call_ledger(context, operation, _SEARCH_TIMEOUT_SECONDS + LEDGER_TIMEOUT_SECONDS)
     cursor = msgspec.msgpack.encode(report.next_group).hex() if report.next_group else None
-    return documents.UsagePage(report.since, report.rows, report.total, cursor)
+    return documents.UsagePage(report.since, report.rows, report.total, cursor, report.group_by)
 
 
 @_add_endpoint("get", "/receipts")

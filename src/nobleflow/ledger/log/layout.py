@@ -19,7 +19,8 @@ from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, get_segment_time
 from nobleflow.protocol.keys import KeyAccount
 
 WALLET_PREFIX, API_KEY_PREFIX, EARNINGS_PREFIX, RECEIPT_PREFIX, LIST_PREFIX = b"w", b"a", b"e", b"r", b"l"
-"""The names of the last two continue with a time, by which the storages delete a partition's pages."""
+USAGE_PREFIX = b"u"
+"""The names of the last three continue with a time, by which the storages delete a partition's pages."""
 
 RECEIPTS_PER_PAGE = 256
 FINGERPRINT_BYTES, KEY_ENTRY_BYTES, LIST_ENTRY_BYTES = 7, 16, 12

@@ -8,11 +8,11 @@ from functools import partial
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import UndoLog
 from nobleflow.ledger.log.storage import SCAN_PAGE_COUNT, LogStorage
+from nobleflow.ledger.log.usage_sums import get_list_time
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.state import PARTITION_SECONDS, ReceiptRecord, get_partition_range, get_time_bound
 from nobleflow.ledger.storage.interface import MAX_LIST_DELAY_SECONDS, RECEIPT_COLUMNS, Query
 from nobleflow.ledger.wallets.self_dealing import CANCELLED_END_REASONS, select_suspicious_pairs
-from nobleflow.protocol.identifiers import get_segment_time
 from nobleflow.protocol.ledger import (
     GetWorkerAccounts,
     ListReceipts,
@@ -28,12 +28,6 @@ MAX_PAGES_PER_PASS = 8192
 
 ListEntry = tuple[int, bytes, ReceiptRecord]
 """The time and the receipt, by which a list is sorted, and the record."""
-
-
-def get_list_time(record: ReceiptRecord) -> int:
-    """As the column `list_time` of the view `all_receipts`."""
-    segment_time = get_segment_time(record.receipt)
-    return min(max(record.created_at or 0, segment_time), segment_time + MAX_LIST_DELAY_SECONDS)
 
 
 async def list_partition_times(log: LogStorage, since: int = 0) -> list[int]:

@@ -13,6 +13,7 @@ from operator import attrgetter
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import Batch, PageCache, decode_page, load_log_rows
 from nobleflow.ledger.log.layout import Earnings, Locations, Switch, decode_record, encode_row
+from nobleflow.ledger.log.usage_sums import store_usage_sums
 from nobleflow.ledger.state import KeyBinding, KeyName, LedgerState, LogKeys, ReceiptRecord, StateKeys, Steps, Wallet
 from nobleflow.ledger.storage.interface import ConstraintError, OutcomeT
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
@@ -228,6 +229,9 @@ class LogTransaction:
         yield from self._mark_retries(set(filter(None, map(parse_retry_subject, changes.fences))))
         yield from self._index_keys(list(filter(_is_indexed, (*new_records, *filter(get_call_group, closed_records)))))
         yield from self._index_wallets(new_records, locations.names)
+        yield from store_usage_sums(
+            self._cache, self.batch, chain(new_records, closed_records), changes.receipt_refunds
+        )
         changes.settled_receipts = [row for row in changes.settled_receipts if row.receipt in self._table_receipts]
         changes.wallets, changes.new_receipts, changes.payments, changes.handoff_counts = {}, {}, {}, {}
         changes.keys, changes.extended_receipts = {}, []

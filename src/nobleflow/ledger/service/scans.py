@@ -7,6 +7,7 @@ from nobleflow.ledger.log import directories, reports
 from nobleflow.ledger.log.audit import audit_log
 from nobleflow.ledger.log.storage import LogStorage, get_log
 from nobleflow.ledger.log.usage import compute_usage
+from nobleflow.ledger.log.usage_sums import get_list_time
 from nobleflow.ledger.rules import describe_receipt
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
 from nobleflow.ledger.storage.interface import (
@@ -130,7 +131,7 @@ async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> Rec
         (rows,) = await storage.read_snapshot(Query("SELECT list_time FROM all_receipts WHERE receipt = $1", (before,)))
         before_time = rows[0][0] if rows else get_segment_time(before)
         for record in await log.read_records([before]) if log else ():
-            before_time = reports.get_list_time(record)
+            before_time = get_list_time(record)
         before_key = before_time, before
         filters |= {"receipt <": get_time_bound(before_time + 1), "(list_time, receipt) <": before_key}
 

@@ -69,7 +69,7 @@ UPDATE_PAGE = "ON CONFLICT (name) DO UPDATE SET sequence = excluded.sequence, pa
 DELETE_BATCHES = """DELETE FROM batches WHERE sequence IN (
     SELECT sequence FROM batches WHERE sequence < {} ORDER BY sequence LIMIT 4)"""
 """The limit spreads the deletion over the following transactions."""
-HOURLY_PAGE_PREFIXES = b"l", b"r"
+HOURLY_PAGE_PREFIXES = b"l", b"r", b"u"
 """Such a page's name continues with a time, and the page is deleted with that partition."""
 RENAME_TOTALS_COLUMN = "ALTER TABLE totals RENAME revocation_count TO revocation_sequence"
 """Every transaction names this column. So after the switch to the log, no service can still use the tables."""

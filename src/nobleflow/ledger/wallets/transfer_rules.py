@@ -66,6 +66,7 @@ def refund_credits(state: LedgerState, operation: Refund) -> WalletInfo | Operat
 def credit_receipt_refund(state: LedgerState, record: ReceiptRecord, transfer_id: str, amount: int) -> None:
     state.receipt_refunds.setdefault(record.receipt, {})[transfer_id] = amount
     _record_transfer(state, (record.wallet_id, "receipt_refund", transfer_id), amount)
+    state.changes.receipt_refunds.append((record, amount))
     _change_balance(state, state.wallets[record.wallet_id], amount)
     if record.is_key_limited:
         change_receipt_key(state, record).refunded += amount
