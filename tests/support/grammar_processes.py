@@ -17,13 +17,14 @@ class StoppedClock:
 class InlineChannel:
     def __init__(self, schedule, receive_reply, handle_exit, is_shared):
         self.is_shared, self.is_open, self.is_paused = is_shared, True, False
-        self.requests = deque()
+        self.requests, self.request_count = deque(), 0
         self._schedule, self._receive_reply, self._handle_exit = schedule, receive_reply, handle_exit
         self._verifier = Verifier(SHARED_LIMITS, StoppedClock(), [0], lambda: None)
         self.matcher_ids = []
 
     def send_request(self, request):
         self.requests.append(request)
+        self.request_count += 1
         self._schedule(self.answer_requests)
 
     def answer_requests(self):

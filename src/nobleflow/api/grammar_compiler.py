@@ -1,4 +1,4 @@
-"""Has each new schema compiled in a process of its own, before anything is reserved for its request."""
+"""Has each new schema compiled in a child process, before anything is reserved for its request."""
 
 import asyncio
 import hashlib
@@ -20,11 +20,41 @@ _TOO_COMPLEX = Compilation(
 )
 
 
+class _CompilerProcess:
+    """Compiles one request at a time. It is reused, because a fork costs as much as ten ordinary schemas."""
+
+    def __init__(self, processes: GrammarProcesses) -> None:
+        self.is_running = True
+        self._result: asyncio.Future[Compilation | None] | None = None
+        self._channel = processes.open_channel(self._receive_reply, self._handle_exit, is_shared=False)
+
+    def compile_grammar(self, request: CompileGrammar) -> asyncio.Future[Compilation | None]:
+        self._result = asyncio.get_running_loop().create_future()
+        self._channel.send_request(request)
+        return self._result
+
+    def _receive_reply(self, reply: Reply) -> None:
+        assert isinstance(reply, Compilation)
+        self._finish_request(reply, keeps_process=reply.is_process_reusable)
+
+    def _handle_exit(self, status: int) -> None:
+        self._finish_request(_TOO_COMPLEX if status else None, keeps_process=False)
+
+    def _finish_request(self, result: Compilation | None, *, keeps_process: bool) -> None:
+        if not keeps_process:
+            self.is_running = False
+            self._channel.close()
+            del self._channel  # It refers to this object.
+        if self._result is not None and not self._result.done():
+            self._result.set_result(result)
+
+
 class GrammarCompiler:
     def __init__(self, processes: GrammarProcesses) -> None:
         self._processes = processes
         self._results: OrderedDict[bytes, Compilation] = OrderedDict()
         self._cached_size = 0
+        self._idle_processes: list[_CompilerProcess] = []
         self._semaphore = asyncio.Semaphore(MAX_COMPILATIONS)
         self._wallet_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
@@ -57,19 +87,11 @@ class GrammarCompiler:
 
     async def _run_process(self, request: CompileGrammar) -> Compilation | None:
         """Return None if the process did not start."""
-        reply: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
-
-        def finish(result: Reply | None) -> None:
-            channel.close()
-            if not reply.done():
-                reply.set_result(result)
-
-        channel = self._processes.open_channel(
-            finish, lambda status: finish(_TOO_COMPLEX if status else None), is_shared=False
-        )
-        channel.send_request(request)
-        result = await reply
-        assert result is None or isinstance(result, Compilation)
+        self._idle_processes = [process for process in self._idle_processes if process.is_running]
+        process = self._idle_processes.pop() if self._idle_processes else _CompilerProcess(self._processes)
+        result = await process.compile_grammar(request)
+        if process.is_running:
+            self._idle_processes.append(process)
         return result
 
     def _store_result(self, digest: bytes, result: Compilation) -> None:

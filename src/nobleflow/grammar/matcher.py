@@ -8,7 +8,7 @@ from typing import cast
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 from nobleflow.grammar.messages import TRIGGER_BYTE
-from nobleflow.protocol.grammars import CONTROL_TOKEN_PATTERN
+from nobleflow.protocol.grammars import CONTROL_TOKEN_PATTERN, find_value_schema
 
 _END_TOKEN_ID = 256
 _LIMITS = LLParserLimits(precompute_large_lexemes=False, verbose_errors=False)
@@ -35,8 +35,22 @@ def get_byte_tokenizer() -> LLTokenizer:
     return LLTokenizer(TokenizerWrapper(_ByteVocabulary()), slices=[])
 
 
+@cache
+def _get_unforced_tokenizer() -> LLTokenizer:
+    """llguidance forces no bytes with it, like with the option `no_forcing`, which only a Lark grammar can have."""
+    return LLTokenizer("byte", slices=[])
+
+
 def create_matcher(grammar: str) -> LLMatcher:
     """The matcher is in its error state if `grammar` is invalid."""
+    if (schema := find_value_schema(grammar)) is None:
+        return create_lark_matcher(grammar)
+    # Parsing any Lark text takes 0.8 ms, which is six times as long as compiling a small schema.
+    source = f'{{"grammars":[{{"json_schema":{schema}}}]}}'
+    return LLMatcher(_get_unforced_tokenizer(), source, log_level=0, limits=_LIMITS)
+
+
+def create_lark_matcher(grammar: str) -> LLMatcher:
     byte_grammar = CONTROL_TOKEN_PATTERN.sub(f"<[{TRIGGER_BYTE}]>", grammar)
     return LLMatcher(get_byte_tokenizer(), byte_grammar, log_level=0, limits=_LIMITS)
 

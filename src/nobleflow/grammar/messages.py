@@ -53,6 +53,8 @@ class Compilation(Struct, array_like=True, frozen=True, tag="compilation"):
     is_expensive: bool = False
     error: str = ""
     parameter: str | None = None
+    is_process_reusable: bool = True
+    """False if the process holds so much memory that the next schema could exceed its limit."""
 
 
 class OpenMatcher(Struct, array_like=True):

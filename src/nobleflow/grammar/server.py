@@ -14,13 +14,13 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import msgspec
 
 from nobleflow.grammar.compiler import compile_grammar
-from nobleflow.grammar.matcher import create_matcher
+from nobleflow.grammar.matcher import create_lark_matcher, create_matcher
 from nobleflow.grammar.messages import (
     FRAME_HEADER,
     MAX_COMPILE_SECONDS,
@@ -37,6 +37,7 @@ _COMPILER_STACK_BYTES = 1 << 20
 """A schema that compiles here does not overflow a worker's stack either."""
 _MAX_ISOLATED_BYTES = 1 << 30
 _MAX_SHARED_BYTES = 4 << 30
+_MAX_REUSABLE_BYTES = 64 << 20
 _ISOLATED_NICENESS = 10
 
 _decode_request = msgspec.msgpack.Decoder(Request).decode
@@ -51,6 +52,7 @@ def serve_forks() -> None:
     signal.signal(signal.SIGPROF, signal.SIG_DFL)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     create_matcher(JSON_OBJECT_GRAMMAR)
+    create_lark_matcher(JSON_OBJECT_GRAMMAR)
     gc.freeze()
     control = socket.socket(fileno=0)
     while True:
@@ -83,6 +85,7 @@ def _serve_requests(socket_descriptor: int, status_descriptor: int, *, is_shared
         if isinstance(request, CompileGrammar):
             status[0] = 1
             reply: Reply = _compile_with_limits(request)
+            status[0] = 0
         else:
             reply = verifier.verify_runs(request)
         payload = msgspec.msgpack.encode(reply)
@@ -91,9 +94,16 @@ def _serve_requests(socket_descriptor: int, status_descriptor: int, *, is_shared
 
 def _compile_with_limits(request: CompileGrammar) -> Compilation:
     _set_cpu_timer(MAX_COMPILE_SECONDS)
+    result = _get_compiler_thread().submit(compile_grammar, request).result()
+    _set_cpu_timer(0)
+    peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+    return msgspec.structs.replace(result, is_process_reusable=peak_bytes <= _MAX_REUSABLE_BYTES)
+
+
+@cache
+def _get_compiler_thread() -> ThreadPoolExecutor:
     threading.stack_size(_COMPILER_STACK_BYTES)
-    with ThreadPoolExecutor(1) as executor:
-        return executor.submit(compile_grammar, request).result()
+    return ThreadPoolExecutor(1)
 
 
 if __name__ == "__main__":

@@ -25,6 +25,7 @@ _JSON_LEXEME = re.compile(r'"[^"]*"|: |.')
 _LENIENT_OPTIONS = {"lenient": True, "coerce_one_of": True}
 _TERMINALS = [r"TEXT: /[^\x00]*/", r"SPACE: /[\s\x1c-\x1f]*/"]
 """Readers write U+0000 for a trigger that is a control token. SPACE is what `str.lstrip` removes."""
+_VALUE_PREFIX, _VALUE_SUFFIX = "\n".join([_HEADER, *_TERMINALS, "value: "]), "\ncontent: value\nstart: content\n"
 
 
 class CallableTool(NamedTuple):
@@ -71,7 +72,13 @@ def build_grammar(
 
 def build_value_grammar(schema: Schema, *, is_strict: bool) -> str:
     """Return the part of a grammar that `schema` contributes."""
-    return f"{_HEADER}\nstart: {_format_schema(schema, {} if is_strict else _LENIENT_OPTIONS)}\n"
+    return _VALUE_PREFIX + _format_schema(schema, {} if is_strict else _LENIENT_OPTIONS) + _VALUE_SUFFIX
+
+
+def find_value_schema(grammar: str) -> str | None:
+    """Return the schema's JSON if `grammar` is one value and nothing else."""
+    rule = grammar.removeprefix(_VALUE_PREFIX).removesuffix(_VALUE_SUFFIX)
+    return rule.removeprefix("%json ") if rule.startswith("%json ") and "\n" not in rule else None
 
 
 def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None, text_condition: str) -> list[str]:

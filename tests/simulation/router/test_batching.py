@@ -7,6 +7,7 @@ from statistics import mean, median
 
 import pytest
 
+from nobleflow.protocol.generation import GRAMMAR
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import load as core_load
 from nobleflow.router.core import router_core as core
@@ -17,6 +18,7 @@ from nobleflow.streams.segments import allocator as segment_allocator
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import START_MONOTONIC_TIME
+from tests.simulation.cluster.routers import GRAMMAR_PROCESS_SECONDS
 from tests.simulation.cluster.timing_checks import COMMIT_SECONDS, MAX_ADDED_SECONDS, check_latency, list_emissions
 from tests.simulation.cluster.workers import MAX_JITTER_SECONDS
 
@@ -81,6 +83,7 @@ def busy_cluster(monkeypatch):
     monkeypatch.setattr(core_load, "_IDLE_STREAM_COUNT", -1)
     monkeypatch.setattr(core_load, "_BUSY_STREAM_COUNT", 0)
     cluster = SimulatedCluster()
+    cluster.worker_capabilities = (GRAMMAR,)
     for index, router in enumerate(cluster.routers):
         router.unix_offset_seconds = index * TICK_SECONDS / 3
         router.start()
@@ -92,9 +95,9 @@ def busy_cluster(monkeypatch):
     return cluster
 
 
-def measure_latency(cluster, router):
+def measure_latency(cluster, router, **fields):
     """Return the median wait of an event's oldest token, without the worker's network delay."""
-    client = cluster.open_stream(router=router, answer_length=ANSWER_TOKENS)
+    client = cluster.open_stream(router=router, answer_length=ANSWER_TOKENS, **fields)
     cluster.run_until(lambda: client.is_finished and not cluster.workers[0].agent.jobs)
     emit_times = [time - START_MONOTONIC_TIME for time in cluster.workers[0].simulated_jobs[-1].emit_times]
     latencies = (time - emit_times[count] for (_, count), (time, _) in pairwise(client.response.arrivals))
@@ -104,6 +107,12 @@ def measure_latency(cluster, router):
 @pytest.mark.parametrize("router_index", [0, 1, 2])
 def test_token_waits_for_one_tick_whether_or_not_it_is_relayed(busy_cluster, router_index):
     assert TICK_SECONDS / 2 < measure_latency(busy_cluster, busy_cluster.routers[router_index]) < TICK_SECONDS + 0.005
+
+
+@pytest.mark.parametrize("router_index", [0, 1])
+def test_token_is_verified_within_its_tick(busy_cluster, router_index):
+    latency = measure_latency(busy_cluster, busy_cluster.routers[router_index], constraint="people")
+    assert TICK_SECONDS / 2 < latency < TICK_SECONDS + 0.005 + GRAMMAR_PROCESS_SECONDS
 
 
 def test_prefill_starts_without_a_tick_between_the_reservation_and_the_worker(busy_cluster):

@@ -82,6 +82,10 @@ def get_leader(cluster):
     return cluster.routers[0].select_process()
 
 
+def list_verifiers(cluster):
+    return [channel for channel in get_leader(cluster).grammar_processes.channels if channel.matcher_ids]
+
+
 @pytest.mark.parametrize(
     ("trait", "violation"),
     [
@@ -152,7 +156,7 @@ def test_tokens_that_await_their_verdict_at_a_handoff_are_not_journaled():
     worker = add_worker(cluster)
     client = open_stream(cluster)
     add_worker(cluster)
-    (channel,) = get_leader(cluster).grammar_processes.channels
+    (channel,) = list_verifiers(cluster)
     channel.is_paused = True
     cluster.advance_time(0.3)
     worker.drop()
@@ -185,10 +189,10 @@ def test_grammar_that_crashes_its_process_is_isolated_and_then_ends_only_its_own
     cluster.ledger.create_wallet(OTHER_WALLET_ID, WALLET_BALANCE)
     add_worker(cluster)
     hostile_client, client = open_stream(cluster, wallet_id=OTHER_WALLET_ID), open_stream(cluster)
-    processes = get_leader(cluster).grammar_processes
-    processes.channels[0].crash(processes.channels[0].matcher_ids[0])
+    (shared_channel,) = list_verifiers(cluster)
+    shared_channel.crash(shared_channel.matcher_ids[0])
     cluster.advance_time(0.5)
-    channels = {channel.is_shared: channel for channel in processes.channels}
+    channels = {channel.is_shared: channel for channel in list_verifiers(cluster)}
     assert [len(channels[is_shared].matcher_ids) for is_shared in (False, True)] == [1, 1]
     channels[False].crash(*channels[False].matcher_ids)
     assert finish_stream(cluster, client) == []

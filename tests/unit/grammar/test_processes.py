@@ -90,13 +90,31 @@ async def test_wallet_with_slow_schemas_is_refused_and_does_not_delay_another(se
 
 
 async def test_killed_server_is_replaced_and_no_process_outlives_its_channel(server):
-    compiler, earlier_children = GrammarCompiler(server), set(psutil.Process().children())
-    await compiler.compile_grammar("a", build_task(PEOPLE))
+    results, earlier_children = asyncio.Queue(), set(psutil.Process().children())
+    channel = server.open_channel(results.put_nowait, results.put_nowait, is_shared=False)
+    channel.send_request(build_task(PEOPLE))
+    assert (await results.get()).grammar
+    channel.close()
     (process,) = set(psutil.Process().children()) - earlier_children
     await wait_until(lambda: not process.children())
     process.kill()
     os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
-    assert (await compiler.compile_grammar("a", build_task(define_object()))).grammar
+    assert (await GrammarCompiler(server).compile_grammar("a", build_task(define_object()))).grammar
+
+
+async def test_wallets_share_a_compiler_process_until_it_exits_or_holds_much_memory(server):
+    compiler, earlier_children = GrammarCompiler(server), set(psutil.Process().children())
+    await compiler.compile_grammar("a", build_task(PEOPLE))
+    (fork_server,) = set(psutil.Process().children()) - earlier_children
+    (process,) = fork_server.children()
+    await compiler.compile_grammar("b", build_task(PEOPLE))
+    assert fork_server.children() == [process]
+    process.kill()
+    await wait_until(lambda: not compiler._idle_processes[0].is_running)
+    assert (await compiler.compile_grammar("c", build_task(PEOPLE))).grammar
+    large_schema = SchemaSource("response_format", b"{}" + b" " * (30 << 20))
+    await compiler.compile_grammar("d", CompileGrammar(large_schema, (), None, False, True, None))
+    await wait_until(lambda: not fork_server.children())
 
 
 async def test_shared_process_verifies_runs_and_names_the_matcher_that_hangs(server):
@@ -113,10 +131,9 @@ async def test_shared_process_verifies_runs_and_names_the_matcher_that_hangs(ser
 
 
 async def test_schema_is_compiled_once_for_each_wallet():
-    processes, compiled = InlineGrammarProcesses(asyncio.get_running_loop().call_soon), []
+    processes, request_counts = InlineGrammarProcesses(asyncio.get_running_loop().call_soon), []
     compiler = GrammarCompiler(processes)
     for wallet_id in "aab":
-        processes.channels.clear()
         await compiler.compile_grammar(wallet_id, build_task(PEOPLE))
-        compiled.append(bool(processes.channels))
-    assert compiled == [True, False, True]
+        request_counts.append(processes.channels[0].request_count)
+    assert request_counts == [1, 1, 2]

@@ -14,13 +14,14 @@ class Process:
 
     def __init__(self):
         self.proposal_times, self.write_times = [], []
-        self.min_delay_seconds = 0.0
+        self.min_delay_seconds, self.has_grammar = 0.0, False
         self._now = 0.0
         self._timers, self._sequence_numbers = [], count()
         self.schedule = TickSchedule(
             self,
             self,
             read_input=lambda: None,
+            start_verification=lambda: self.has_grammar,
             propose_entries=self._propose_entries,
             write_log=self._record_write,
             replay_backlogs=lambda: None,
@@ -145,3 +146,22 @@ def test_proposals_between_ticks_start_at_once_and_have_a_bounded_rate():
     process.run_until(100)
 
     assert process.proposal_times == [40, 45, 55, 65, 75, 80]
+
+
+@pytest.mark.parametrize(
+    ("verdict_times", "expected_proposal_times"),
+    [
+        ((43, 84, 122), [43, 84, 122]),
+        ((55, 95, 122, 163), [50, 80, 120, 163]),
+        ((), [50, 80, 120]),
+    ],
+    ids=["on_time", "late", "silent"],
+)
+def test_proposal_waits_for_verdicts_only_while_they_are_on_time(verdict_times, expected_proposal_times):
+    process = Process()
+    process.has_grammar = True
+    for milliseconds in verdict_times:
+        process.run_until(milliseconds)
+        process.schedule.verdict_wait.record_verdicts()
+    process.run_until(expected_proposal_times[-1] + 1)
+    assert process.proposal_times == expected_proposal_times

@@ -148,6 +148,7 @@ class RouterCore:
             clock,
             host,
             read_input=self._read_input,
+            start_verification=self._start_verification,
             propose_entries=self._propose_entries,
             write_log=self._write_log,
             replay_backlogs=self._replay_backlogs,
@@ -639,15 +640,25 @@ class RouterCore:
                     stream.handle_short_pause(now, verifies_remote_readers=pause is Pause.STOPPED)
             self._pauses.restart_measurement()
 
+    def _start_verification(self) -> bool:
+        if not (grammars := self._leader_context.grammars).stream_count:
+            return False
+        self._deliver_local_messages()
+        if grammars.queued_runs.runs:
+            grammars.submit_runs(self._clock.monotonic())
+        return grammars.awaits_shared_process()
+
     def _run_grammar_input(self, handle_input: Callable[[float], None]) -> None:
         now = self._clock.monotonic()
         self._detect_pause(now, is_timer=False)
         handle_input(now)
+        if not self._leader_context.grammars.awaits_shared_process():
+            self._ticks.verdict_wait.record_verdicts()
         if not self._ticks.tick_seconds:
             self._send_messages()
 
     def _accept_verified_runs(self, batch: RunBatch, may_end_stall: bool, now: float) -> None:
-        """Other runs wait for the next tick, because an extra entry costs every member a write."""
+        """Other runs wait for a tick's proposal, because an extra entry costs every member a write."""
         self._table.accept_runs(batch, now, is_verified=True)
         if may_end_stall:
             self._ticks.request_proposal()

@@ -21,7 +21,7 @@ RELAY_PERIOD_TICKS = 2
 
 # Shares of a tick.
 _MAX_WAIT_SHARE = 0.25
-"""How long a step waits for a peer's frame."""
+"""How long a step waits for a peer's frame, or for a grammar process."""
 _EARLY_SHARE = 0.1
 """How early a timer, or a peer's clock, may be."""
 _EXTRA_PROPOSAL_SHARE = 0.25
@@ -101,6 +101,36 @@ class _Barrier:
         self.awaited_ids.discard(peer_id)
 
 
+class _VerdictWait:
+    """Delays a proposal until the runs that have a grammar are verified, unless the previous verdicts were late."""
+
+    def __init__(self, clock: Clock, timers: Timers, run_step: Callable[[], None]) -> None:
+        self._clock = clock
+        self._timers = timers
+        self._run_step = run_step
+        self._deadline: float | None = None
+        """None while no tick's verdicts are missing."""
+        self._is_waiting = self._was_late = False
+
+    def start_waiting(self, timeout_seconds: float) -> None:
+        self._is_waiting = not self._was_late and self._deadline is None
+        self._deadline = self._clock.monotonic() + timeout_seconds
+        if self._is_waiting:
+            self._timers.call_later(timeout_seconds, self.stop_waiting)
+        else:
+            self._run_step()
+
+    def record_verdicts(self) -> None:
+        if self._deadline is not None:
+            self._was_late, self._deadline = self._clock.monotonic() > self._deadline, None
+            self.stop_waiting()
+
+    def stop_waiting(self) -> None:
+        if self._is_waiting:
+            self._is_waiting = False
+            self._run_step()
+
+
 class TickSchedule:
     def __init__(
         self,
@@ -108,18 +138,24 @@ class TickSchedule:
         timers: Timers,
         *,
         read_input: Callable[[], None],
+        start_verification: Callable[[], bool],
         propose_entries: Callable[[bool], None],
         write_log: Callable[[], None],
         replay_backlogs: Callable[[], None],
     ) -> None:
-        """`propose_entries` is told whether the call is between two ticks."""
+        """`propose_entries` is told whether the call is between two ticks.
+
+        `start_verification` returns whether a call of `verdict_wait.record_verdicts` will follow.
+        """
         self.tick_seconds = 0.0
         """0 while the process is idle."""
-        self.run_barrier = _Barrier(clock, timers, self._run_proposal, RELAY_PERIOD_TICKS)
+        self.run_barrier = _Barrier(clock, timers, self._verify_runs, RELAY_PERIOD_TICKS)
+        self.verdict_wait = _VerdictWait(clock, timers, self._run_proposal)
         self.entry_barrier = _Barrier(clock, timers, self._start_write, 1)
         self._clock = clock
         self._timers = timers
         self._read_input = read_input
+        self._start_verification = start_verification
         self._propose_entries = propose_entries
         self._write_log = write_log
         self._replay_backlogs = replay_backlogs
@@ -199,6 +235,7 @@ class TickSchedule:
 
     def _start_tick(self) -> None:
         self.run_barrier.stop_waiting()
+        self.verdict_wait.stop_waiting()
         self.entry_barrier.stop_waiting()
         self._is_tick_scheduled, self._is_proposal_pending = False, True
         self._tick_started_at = self._next_tick_at
@@ -206,6 +243,12 @@ class TickSchedule:
             self.request_flush()
         self._read_input()
         self.run_barrier.start_waiting(self._tick_started_at, _MAX_WAIT_SHARE * self.tick_seconds)
+
+    def _verify_runs(self) -> None:
+        if self.tick_seconds and self._start_verification():
+            self.verdict_wait.start_waiting(_MAX_WAIT_SHARE * self.tick_seconds)
+        else:
+            self._run_proposal()
 
     def _run_proposal(self) -> None:
         self._is_extra_proposal_requested = False

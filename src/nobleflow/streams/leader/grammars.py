@@ -138,6 +138,10 @@ class GrammarVerification:
         for handle in gap_handles:
             self._writers.get_owner(handle).handle_writer_event(WriterEvent.GAP, 0, now)
 
+    def awaits_shared_process(self) -> bool:
+        """No tick waits for an isolated process, whose grammars are slow."""
+        return (process := self._processes.get(None)) is not None and bool(process.submissions)
+
     def _find_stream(self, writer: WriterRow) -> _Stream:
         table = self._matchers.table
         return table.get_owner(table.get_row(writer.matcher_index).handle)
