@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterable
 from functools import cache
+from itertools import compress
 from typing import cast
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
@@ -56,15 +57,17 @@ def create_lark_matcher(grammar: str) -> LLMatcher:
 
 
 def consume_bytes(matcher: LLMatcher, data: bytes) -> bool:
-    return matcher.consume_tokens(cast("list[int]", data))
+    return matcher.consume_tokens(data)  # type: ignore[arg-type]
 
 
 def allows_bytes(matcher: LLMatcher, data: bytes) -> bool:
     return matcher.validate_tokens(cast("list[int]", data)) == len(data)
 
 
-def list_allowed_bytes(matcher: LLMatcher, candidates: Iterable[int] = range(_END_TOKEN_ID)) -> list[int]:
+def list_allowed_bytes(matcher: LLMatcher, candidates: Iterable[int] | None = None) -> list[int]:
     mask = matcher.compute_logit_bias()
+    if candidates is None:
+        return list(compress(range(_END_TOKEN_ID), mask))
     return [value for value in candidates if mask[value]]
 
 

@@ -69,8 +69,12 @@ class Verifier:
             status[0] = matcher_id
             if matcher is None or account in self._exhausted_accounts:
                 failure: Failure | None = Failure.TOO_COMPLEX
+            elif start < end and not matcher.consume_tokens(data[start:end]):  # type: ignore[arg-type]
+                failure = Failure.INVALID_TOKEN if _REJECTION.search(matcher.get_error()) else Failure.TOO_COMPLEX
+            elif is_stop and not matcher.is_accepting():
+                failure = Failure.TOO_COMPLEX if matcher.is_error() else Failure.EARLY_STOP
             else:
-                failure = _verify_run(matcher, data[start:end], is_stop)
+                failure = None
             if (now := get_time()) - started_at > _FREE_SECONDS:
                 now = self._charge_account(account, started_at)
             if failure:
@@ -111,11 +115,3 @@ class Verifier:
     def _restart_measurement(self) -> None:
         self._restart_timer()
         self._cpu_time = self._clock.thread_time()
-
-
-def _verify_run(matcher: LLMatcher, data: bytes, is_stop: bool) -> Failure | None:
-    if data and not consume_bytes(matcher, data):
-        return Failure.INVALID_TOKEN if _REJECTION.search(matcher.get_error()) else Failure.TOO_COMPLEX
-    if is_stop and not matcher.is_accepting():
-        return Failure.TOO_COMPLEX if matcher.is_error() else Failure.EARLY_STOP
-    return None

@@ -30,7 +30,8 @@ def test_both_forms_allow_the_same_bytes_and_ends(schema):
             assert matcher.is_accepting() == lark_matcher.is_accepting()
             for value in (INVALID_BYTE, TRIGGER_BYTE):
                 assert not consume_bytes(matcher.deep_copy(), bytes([value]))
-            assert (allowed_bytes := list_allowed_bytes(matcher)) == list_allowed_bytes(lark_matcher)
+            allowed_bytes = list_allowed_bytes(matcher)
+            assert allowed_bytes == list_allowed_bytes(lark_matcher)
             if not allowed_bytes:
                 break
             data = (
