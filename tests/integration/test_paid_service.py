@@ -2,15 +2,19 @@
 
 import asyncio
 import json
+import time
 from collections import Counter
 from functools import partial
-from itertools import groupby
+from itertools import count, groupby
+from math import ceil
 
 import openai
 import pytest
 
+from nobleflow.client.openai import create_async_http_client
 from nobleflow.protocol.credentials import sign_api_key
 from tests.support.integration.commands import run_command, run_json_command
+from tests.support.integration.openai_clients import MESSAGES
 from tests.support.integration.operations import call_api, send_request
 from tests.support.integration.probe import ENDLESS, Probe, ProbeFactory, build_done, build_refusal
 from tests.support.integration.scripted_worker import TOKEN_IDS_PER_WORKER
@@ -204,3 +208,78 @@ async def test_refused_wallet_causes_no_further_moderation_calls(start_probe: Pr
 
         assert await probe.create_stream(5).wait_for_end() == build_done(5)
         assert len(service.inputs) > call_count
+
+
+async def read_chat_answer(sdk, texts, **request):
+    options = {"stream": True, "stream_options": {"include_usage": True}, "messages": MESSAGES}
+    async for chunk in await sdk.chat.completions.create(**request, **options):
+        texts += [choice.delta.content for choice in chunk.choices if choice.delta.content]
+    return chunk.id, chunk.usage.charged_credits
+
+
+async def read_response_answer(sdk, texts, *, max_tokens, **request):
+    async for event in await sdk.responses.create(**request, stream=True, input=MESSAGES, max_output_tokens=max_tokens):
+        texts += [event.delta] if event.type == "response.output_text.delta" else []
+    return event.response.id, event.response.usage.charged_credits
+
+
+async def test_sdk_keeps_its_price_and_limits_through_crashes_of_workers_and_a_router(start_probe, tmp_path):
+    (config_file := tmp_path / "router.toml").write_text(CONFIG.format(7))
+    probe = await start_probe(router_options={"config": config_file})
+    cluster, wallet_id = probe.cluster, probe.wallet.wallet_id
+    workers = [await probe.add_scripted_worker(cluster.routers[2], model=name) for name in ("costly", "cheap")]
+
+    async def wait_for_capacity(**expected):
+        async def has_capacity():
+            models = (await probe.get_document("/admin/status", token=cluster.admin_token))["models"]
+            return {row["model"]: (row["state"], row["worker_count"]) for row in models}.items() >= expected.items()
+
+        await wait_until(has_capacity, 30, interval_seconds=0.1)
+
+    async def add_costly_worker():
+        workers.append(worker := await probe.add_scripted_worker(cluster.routers[2], model="costly"))
+        worker.text = text
+        return worker
+
+    text = workers[0].text = b"The tide turns. " * 10
+    workers[0].offset_limit = 80
+    await wait_for_capacity(costly=("serving", 1), cheap=("serving", 1))
+    prompt_token_count = 9
+    limits = {"requests_per_minute": 1, "tokens_per_minute": prompt_token_count + len(text)}
+    create_key = partial(run_json_command, cluster, "key", "create", wallet_id, "--budget", 9999, "--models", "costly")
+    keys = [await create_key(f"--{name.replace('_', '-')}", limit) for name, limit in limits.items()]
+    request = {"model": "costly", "max_tokens": len(text), "extra_body": {"ignore_eos": True}}
+    async with create_async_http_client(cluster.router_urls) as http_client:
+        sdks = [openai.AsyncOpenAI(api_key=key["api_key"], http_client=http_client, max_retries=0) for key in keys]
+        texts, started_at = ([], []), time.monotonic()
+        answers = asyncio.gather(
+            read_chat_answer(sdks[0], texts[0], **request), read_response_answer(sdks[1], texts[1], **request)
+        )
+        await wait_until(lambda: answers.done() or all(len("".join(parts)) == 80 for parts in texts), 60)
+        (await add_costly_worker()).offset_limit = 120
+        await wait_for_capacity(costly=("serving", 2))
+        await workers[0].close_connection()
+        await wait_until(lambda: answers.done() or all(len("".join(parts)) == 120 for parts in texts), 60)
+        await cluster.kill([cluster.routers[0]])
+        workers[-1].offset_limit = None
+
+        charge = ceil(1.5 * prompt_token_count) + 7 * len(text)
+        assert [charged_credits for _, charged_credits in await answers] == [charge] * 2
+        assert ["".join(parts).encode() for parts in texts] == [text] * 2
+        for key, (receipt, _) in zip(keys, await answers, strict=True):
+            assert (await probe.wait_for_settlement(receipt))["charged"] == charge
+            assert (await call_api(probe, "GET", f"/wallets/{wallet_id}/keys/{key['key_id']}"))["spent"] == charge
+        await probe.verify_balance(2 * charge)
+        assert await probe.get_earnings(workers[0].worker_id) == [0]
+        await wait_for_capacity(costly=("serving", 1), cheap=("serving", 1))
+
+        for sdk, (name, limit) in zip(sdks, limits.items(), strict=True):
+            with pytest.raises(openai.PermissionDeniedError, match="may not use model='cheap'"):
+                await sdk.chat.completions.create(messages=MESSAGES, model="cheap")
+            with pytest.raises(openai.RateLimitError, match=f"{name}={limit}"):
+                for elapsed_minutes in count(1):  # Each limit allows one such request a minute.
+                    await sdk.chat.completions.create(messages=MESSAGES, **request)
+                    assert time.monotonic() - started_at >= 60 * elapsed_minutes
+
+    await workers[-1].close_connection()
+    await wait_for_capacity(costly=("down", 0), cheap=("serving", 1))
