@@ -137,6 +137,7 @@ async def test_new_leader_cancels_a_stream_whose_key_was_revoked_before_the_take
 @pytest.mark.parametrize("cause", ["revoke", "reissue"])
 async def test_revoked_worker_earns_nothing_for_a_stream_that_ends_without_a_handoff(probe: Probe, cause: str) -> None:
     worker = await probe.add_scripted_worker()
+    await run_json_command(probe.cluster, "volunteer", "enroll", worker.worker_id)
     stream = await probe.start_stream(ENDLESS)
     await stream.disconnect()
     await run_json_command(probe.cluster, "volunteer", cause, worker.worker_id, "--force")

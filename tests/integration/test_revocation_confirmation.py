@@ -98,7 +98,7 @@ async def test_lost_router_blocks_a_revocation_until_it_is_retired(start_probe, 
     if is_forgotten:
         await wait_for_live_routers(probe, 3)
 
-    await run_revocation(probe, "volunteer", "revoke", "laptop", unconfirmed_routers=[lost])
+    await run_revocation(probe, "volunteer", "revoke", "laptop", "--allow-unknown", unconfirmed_routers=[lost])
     reissue = await run_revocation(probe, "volunteer", "reissue", "desktop", "--json", unconfirmed_routers=[lost])
     credential_id = json.loads(reissue.stdout)["credential_id"]
 
@@ -114,7 +114,7 @@ async def test_management_api_names_the_router_that_has_not_confirmed(probe):
     headers = {"Authorization": f"Bearer {cluster.secrets.management_tokens[0]}"}
     requests = [
         ("DELETE", f"/wallets/{probe.wallet.wallet_id}/keys/default", None),
-        ("DELETE", "/volunteers/laptop", None),
+        ("DELETE", "/volunteers/laptop?allow_unknown=true", None),
         ("POST", "/volunteers/desktop/credentials", {"credential_id": "first"}),
         ("POST", "/volunteers/desktop/credentials", {"credential_id": "second"}),
     ]
@@ -172,7 +172,15 @@ async def test_signing_secret_is_not_retired_while_two_routers_that_missed_the_r
 
 async def test_revocation_that_no_router_answers_is_recorded_and_fails(probe):
     await probe.cluster.kill(probe.cluster.routers)
-    command = "volunteer", "revoke", "laptop", "--force", "--data-dir", probe.cluster.config.directory
+    command = (
+        "volunteer",
+        "revoke",
+        "laptop",
+        "--allow-unknown",
+        "--force",
+        "--data-dir",
+        probe.cluster.config.directory,
+    )
 
     result = await run_command(*command, expected_code=3)
 

@@ -60,7 +60,14 @@ async def test_volunteer_sees_the_earnings_that_the_ledger_paid(start_cluster: C
         await stream.read_text()
         [claim] = await wait_until(lambda: list_events(worker, "claim"))
         assert (await client.get_receipt(stream.receipt)).paid_amount == 12
-    assert claim == {"event": "claim", "receipt": stream.receipt, "epoch": 1, "status": "paid", "amount": 12}
+    assert claim == {
+        "event": "claim",
+        "receipt": stream.receipt,
+        "epoch": 1,
+        "status": "paid",
+        "amount": 12,
+        "cause": None,
+    }
     worker.send_signal(signal.SIGINT)
     assert await worker.wait_for_exit() == 0
     assert list_events(worker, "status")[-1]["earned_credits"] == 12

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from nobleflow.protocol.ledger import WorkerAccount
+from nobleflow.protocol.standing import WorkerStatus
 from nobleflow.protocol.versions import FIRST_VERSION, VersionRange
 
 MIN_ROUTER_COUNT = 3
@@ -171,32 +171,6 @@ class ForceCloseResult(Struct):
     released_reservation_count: int = 0
     missing_router_ids: list[str] = []
     """The routers of the members that do not answer, which must be powered off."""
-
-
-class WorkerConnectionStatus(Struct):
-    """The speeds are the router's measurements, which start from those that the worker declares."""
-
-    router_id: str
-    model: str
-    slot_count: int
-    used_slot_count: int
-    decode_tokens_per_second: float
-    prefill_tokens_per_second: float
-    """At an empty context."""
-    round_trip_seconds: float
-    has_old_credential: bool = False
-
-
-class QuarantineStatus(Struct):
-    count: int
-    """A router forgets it when it restarts."""
-    remaining_seconds: float
-    last_cause: str
-
-
-class WorkerStatus(WorkerAccount):
-    connection: WorkerConnectionStatus | None = None
-    quarantine: QuarantineStatus | None = None
 
 
 class WorkerPage(Struct):

@@ -4,10 +4,10 @@ import asyncio
 import logging
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from nobleflow.api.http.head_parser import HeadParser
-from nobleflow.api.http.messages import HttpError, RequestHead, encode_response_head
+from nobleflow.api.http.messages import HttpError, RequestHead, Response, encode_response_head
 from nobleflow.api.http.websocket import (
     UPGRADE_HEADERS,
     VERSION,
@@ -16,6 +16,7 @@ from nobleflow.api.http.websocket import (
     WebSocketError,
     build_upgrade_headers,
 )
+from nobleflow.api.volunteer_requests import is_volunteer_request
 from nobleflow.connections.causes import CPU_SHARE
 from nobleflow.connections.connection import Connection
 from nobleflow.connections.siblings import SiblingExchange
@@ -51,13 +52,24 @@ _REFUSAL_HEADERS = {
 }
 
 AttachWorker = Callable[[str, WorkerConnection], WorkerListener]
+AnswerRequest = Callable[[RequestHead, Connection], Awaitable[Response]]
 
 logger = logging.getLogger(__name__)
 
 
 class WorkerEndpoint:
-    def __init__(self, *, secrets: Secrets, revocations: RevocationList, attach_worker: AttachWorker) -> None:
+    def __init__(
+        self,
+        *,
+        secrets: Secrets,
+        revocations: RevocationList,
+        attach_worker: AttachWorker,
+        answer_request: AnswerRequest,
+    ) -> None:
+        """`answer_request` gets the requests that are no upgrades."""
         self.attach_worker = attach_worker
+        self.answer_request = answer_request
+        self.answer_tasks: set[asyncio.Task[None]] = set()
         self.revocations = revocations
         self.attached_sockets: dict[_WorkerSocket, WorkerCredential] = {}
         """Those whose Hello the pool has received."""
@@ -125,6 +137,8 @@ class _WorkerSocket:
     # The connection's calls.
 
     def data_received(self, data: bytes) -> None:
+        if self._is_closed:
+            return
         parser = self._message_parser
         parser.add_data(data if self._head_parser is None else self._receive_head(self._head_parser, data))
         try:
@@ -173,6 +187,12 @@ class _WorkerSocket:
                 return b""
             if head.path != WORKER_PATH:
                 raise HttpError(404, f"workers connect to {WORKER_PATH}")
+            if is_volunteer_request(head):
+                self._is_closed = True  # Further input is ignored.
+                task = asyncio.create_task(self._connection.charge_coroutine(self._answer_request(head)))
+                self._endpoint.answer_tasks.add(task)
+                task.add_done_callback(self._endpoint.answer_tasks.discard)
+                return b""
             headers = build_upgrade_headers(head)
             self._credential = self._endpoint.authenticate_request(head)
         except HttpError as error:
@@ -186,12 +206,20 @@ class _WorkerSocket:
         self._set_timer(HANDSHAKE_TIMEOUT_SECONDS, lambda: self._reject(reason))
         return data
 
+    async def _answer_request(self, head: RequestHead) -> None:
+        response = await self._endpoint.answer_request(head, self._connection)
+        if not self._connection.is_closing():
+            self._send_response(response, has_body=True)
+
     def _refuse_upgrade(self, error: HttpError, *, has_body: bool) -> None:
-        body = error.message.encode()
-        headers = {"Content-Type": "text/plain; charset=utf-8", "Content-Length": str(len(body))}
-        headers |= _REFUSAL_HEADERS.get(error.status, {})
-        head = encode_response_head(error.status, headers, is_http_1_1=True, keeps_connection=False)
-        self._send_last_data(head + body if has_body else head)
+        headers = {"Content-Type": "text/plain; charset=utf-8"}
+        self._send_response(Response(error.status, headers, error.message.encode()), has_body=has_body)
+
+    def _send_response(self, response: Response, *, has_body: bool) -> None:
+        headers = response.headers | {"Content-Length": str(len(response.body))}
+        headers |= _REFUSAL_HEADERS.get(response.status, {})
+        head = encode_response_head(response.status, headers, is_http_1_1=True, keeps_connection=False)
+        self._send_last_data(head + response.body if has_body else head)
 
     def _send_last_data(self, data: bytes) -> None:
         """Closing the socket while the worker still sends would reset the connection, and could destroy `data`."""

@@ -7,8 +7,9 @@ from typing import Annotated, Any
 
 import typer
 
-from nobleflow.protocol.credentials import IDENTIFIER_PATTERN
+from nobleflow.protocol.credentials import HIGHEST_MAX_SLOTS, IDENTIFIER_PATTERN
 from nobleflow.protocol.identifiers import decode_receipt
+from nobleflow.protocol.invitations import INVITATION_ID_PATTERN
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS, MAX_CREDITS, TRANSFER_ID_PATTERN
 
 
@@ -42,6 +43,14 @@ def compute_start_time(hours: float | None) -> int:
 IdArgument = Annotated[str, typer.Argument(callback=_build_validator(IDENTIFIER_PATTERN))]
 NewIdArgument = Annotated[
     str | None, typer.Argument(callback=_build_validator(IDENTIFIER_PATTERN), help="Default: a random id.")
+]
+InvitationIdArgument = Annotated[str, typer.Argument(callback=_build_validator(INVITATION_ID_PATTERN))]
+NewInvitationIdArgument = Annotated[
+    str | None,
+    typer.Argument(callback=_build_validator(INVITATION_ID_PATTERN), help="Begins its workers' ids. Default: random."),
+]
+MaxSlotsOption = Annotated[
+    int, typer.Option(min=1, max=HIGHEST_MAX_SLOTS, help="The most answers at a time. A worker starts with half.")
 ]
 ReceiptArgument = Annotated[str, typer.Argument(callback=validate_receipt)]
 AmountArgument = Annotated[int, typer.Argument(min=1, max=MAX_CREDITS)]

@@ -6,7 +6,7 @@ import sys
 
 _CREDENTIAL_PATTERN = re.compile(
     r"""
-    (?<=\bnf[kwm]\.)\w[\w.-]*       # An API key, a worker credential or a metrics token.
+    (?<=\bnf[kwim]\.)\w[\w.-]*      # An API key, a worker credential, an invitation or a metrics token.
     | \b[0-9a-f]{64}\b              # A generated secret or token.
     | (?<=://)[^\s/@:]*:\S*(?=@)    # The user and password of a URL.
     """,

@@ -5,38 +5,34 @@ from typing import Annotated
 import msgspec
 import typer
 
-from nobleflow.api.operations import WorkerPage, WorkerStatus
 from nobleflow.cli.account_options import (
+    AllowUnknownOption,
     AmountArgument,
     IdArgument,
     LimitOption,
+    MaxSlotsOption,
     NewIdArgument,
     TransferIdOption,
     compute_start_time,
     declare_id_option,
 )
-from nobleflow.cli.admin_client import AdminAccess, AdminClient
+from nobleflow.cli.admin_client import AdminAccess
 from nobleflow.cli.common import (
-    DEFAULT_DATA_DIR,
     CommandError,
-    DataDirOption,
     ForceOption,
     JsonOption,
-    SecretsFileOption,
-    print_json,
     print_record,
     print_records,
-    print_table,
-    resolve_secrets,
 )
 from nobleflow.cli.ledger_access import COMMAND_TIMEOUT_SECONDS, LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.cli.revocations import confirm_revocation
+from nobleflow.cli.volunteer_list import list_volunteers
 from nobleflow.ledger import administration
 from nobleflow.ledger.administration import Payout, PayoutResult
 from nobleflow.ledger.client import BULK_TIMEOUT_SECONDS, LedgerClient
 from nobleflow.network.errors import ConfigError
-from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, HIGHEST_MAX_SLOTS, generate_id, sign_worker_credential
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, generate_id, sign_worker_credential
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
     GetWorkerAccounts,
@@ -46,7 +42,6 @@ from nobleflow.protocol.ledger import (
     RevokeWorker,
     SelfDealingPair,
     WithdrawEarnings,
-    WorkerAccount,
     WorkerAccountList,
 )
 
@@ -54,24 +49,27 @@ app = typer.Typer()
 volunteer_app = typer.Typer(no_args_is_help=True, help="Enroll, list, pay and revoke volunteers.")
 app.add_typer(volunteer_app, name="volunteer")
 
-MaxSlotsOption = Annotated[
-    int, typer.Option(min=1, max=HIGHEST_MAX_SLOTS, help="The most answers at a time. A worker starts with half.")
-]
-_CONNECTION_COLUMNS = ("router", "model", "slots", "tokens/s", "prefill/s", "rtt ms")
-_LIST_COLUMNS = ("worker", *_CONNECTION_COLUMNS, "handoffs", "quarantines", "last cause", "earnings", "balance")
+_ENROLLMENT_TIMEOUT_SECONDS = 3.0
 
 
 @volunteer_app.command("enroll")
+@expand_option_groups
 def enroll_volunteer(
+    ledger: LedgerAccess,
     worker_id: NewIdArgument = None,
     max_slots: MaxSlotsOption = DEFAULT_MAX_SLOTS,
-    data_dir: DataDirOption = DEFAULT_DATA_DIR,
-    secrets_file: SecretsFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Create the first credential of one worker. For an id that was ever reissued, use `reissue` instead."""
-    worker_id = worker_id or generate_id("worker")
-    credential = sign_worker_credential(resolve_secrets(secrets_file, data_dir), worker_id, max_slots=max_slots)
+    worker_ids = [worker_id := worker_id or generate_id("worker")]
+    credential = sign_worker_credential(ledger.read_secrets(), worker_id, max_slots=max_slots)
+    try:
+        ledger.run_procedure(
+            lambda client: administration.record_workers(client, worker_ids, _ENROLLMENT_TIMEOUT_SECONDS)
+        )
+    except (CommandError, ConfigError) as error:
+        message = f"the credential is valid, but the ledger records {worker_id=} only once it connects: {error}"
+        typer.echo(f"warning: {message}", err=True)
     print_record({"worker_id": worker_id, "credential": credential}, as_json=as_json)
 
 
@@ -104,44 +102,23 @@ def revoke_volunteer(
     ledger: LedgerAccess,
     admin: AdminAccess,
     worker_id: IdArgument,
+    allow_unknown: AllowUnknownOption = False,
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Disconnect a worker and refuse its id permanently. It keeps its earnings."""
     if not force:
         typer.confirm(f"Revoke {worker_id=} permanently?", abort=True, err=True)
+    if not allow_unknown:
+        ledger.run_procedure(
+            lambda client: administration.require_known_worker(client, worker_id, COMMAND_TIMEOUT_SECONDS)
+        )
     ledger.execute(RevokeWorker(worker_id))
-    if ledger.execute(GetWorkerAccounts([worker_id])).accounts == [WorkerAccount(worker_id)]:
-        typer.echo(f"warning: {worker_id=} was never paid or replaced, so check that you meant this id", err=True)
     confirm_revocation(admin, ("worker", worker_id, ""))
     print_record({"worker_id": worker_id, "is_revoked": True}, as_json=as_json)
 
 
-@volunteer_app.command("list")
-@expand_option_groups
-def list_volunteers(
-    admin: AdminAccess,
-    old_credentials: Annotated[
-        bool, typer.Option("--old-credentials", help="Only connected workers that rely on the old signing secret.")
-    ] = False,
-    as_json: JsonOption = False,
-) -> None:
-    """List the workers that are connected or have served, with their speeds, handoffs, quarantines and earnings."""
-    client, path = AdminClient(admin), "/admin/workers"
-    workers: list[WorkerStatus] = []
-    while (page := client.send_request("GET", path, WorkerPage)).workers:
-        if page.silent_process_count:
-            typer.echo(f"warning: {page.silent_process_count} router processes did not list their workers", err=True)
-        workers += page.workers
-        path = f"/admin/workers?after={workers[-1].worker_id}"
-    if old_credentials:
-        if offline_count := sum(worker.connection is None for worker in workers):
-            typer.echo(f"warning: {offline_count} workers are offline, and may hold an old credential too", err=True)
-        workers = [worker for worker in workers if worker.connection and worker.connection.has_old_credential]
-    if as_json:
-        print_json(workers)
-    else:
-        print_table(_LIST_COLUMNS, map(_build_row, workers))
+volunteer_app.command("list")(list_volunteers)
 
 
 @volunteer_app.command("earnings")
@@ -234,31 +211,7 @@ def list_self_dealing(
     print_records(SelfDealingPair, report.pairs, as_json=as_json)
 
 
-def _build_row(worker: WorkerStatus) -> list[object]:
-    connection_cells: list[object] = [None] * len(_CONNECTION_COLUMNS)
-    if connection := worker.connection:
-        connection_cells = [
-            connection.router_id,
-            connection.model,
-            f"{connection.used_slot_count}/{connection.slot_count}",
-            round(connection.decode_tokens_per_second),
-            round(connection.prefill_tokens_per_second),
-            round(1000 * connection.round_trip_seconds),
-        ]
-    quarantine_cells: list[object] = [0, None]
-    if quarantine := worker.quarantine:
-        remainder = f" ({quarantine.remaining_seconds} s left)" if quarantine.remaining_seconds else ""
-        quarantine_cells = [quarantine.count, quarantine.last_cause + remainder]
-    return [
-        worker.worker_id,
-        *connection_cells,
-        worker.handoff_count,
-        *quarantine_cells,
-        worker.earnings,
-        worker.balance,
-    ]
-
-
 def _print_account(result: WorkerAccountList, *, as_json: bool) -> None:
     (account,) = result.accounts
-    print_record(account, as_json=as_json)
+    causes = ", ".join(f"{count} {cause}" for cause, count in account.unpaid_counts.items()) or None
+    print_record(account if as_json else msgspec.structs.asdict(account) | {"unpaid_counts": causes}, as_json=as_json)

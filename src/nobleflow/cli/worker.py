@@ -24,9 +24,17 @@ from nobleflow.cli.common import (
     declare_option,
     escape_control_characters,
     print_json,
-    split_list,
 )
 from nobleflow.cli.pause import DEFAULT_PAUSE_DIR, PauseDirOption
+from nobleflow.cli.worker_access import (
+    CredentialFileOption,
+    WorkerCaFileOption,
+    WorkerUrlsOption,
+    find_credential_file,
+    join_cluster,
+    load_credentials,
+    parse_router_urls,
+)
 from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
@@ -34,7 +42,7 @@ from nobleflow.network.logs import BoundedQueueHandler
 from nobleflow.network.tls import create_client_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
-from nobleflow.worker.credentials import CredentialStore, parse_credential
+from nobleflow.worker.enrollment import VolunteerClient
 from nobleflow.worker.interface import GeneratorProfile, WorkerError
 from nobleflow.worker.pause import PauseRequests
 from nobleflow.worker.runner import WorkerRunner, find_first_error
@@ -43,7 +51,6 @@ from nobleflow.worker.simulated_cache import create_typical_cache
 from nobleflow.worker.status import Event
 from nobleflow.worker.threads import DaemonExecutor
 
-CREDENTIAL_VARIABLE = "NOBLEFLOW_WORKER_CREDENTIAL"
 LLAMA_API_KEY_VARIABLE = "NOBLEFLOW_LLAMA_API_KEY"
 
 SIMULATED_SLOT_COUNT = 4
@@ -67,13 +74,11 @@ _TRUST_LLAMA_SERVER_OPTION = declare_option(
 @app.command("worker")
 def run_worker(
     context: typer.Context,
-    router: Annotated[
-        list[str], declare_option("router", "ws:// or wss:// URL of a router's worker port. Repeatable.")
-    ],
-    credential_file: Annotated[
-        Path | None,
-        declare_option("credential-file", f"Holds the volunteer's credential. Default: ${CREDENTIAL_VARIABLE}."),
+    router: WorkerUrlsOption,
+    invitation: Annotated[
+        str | None, declare_option("invitation", "The operator's invitation. The first start gets a credential for it.")
     ] = None,
+    credential_file: CredentialFileOption = None,
     slots: Annotated[
         int | None,
         declare_option(
@@ -96,9 +101,7 @@ def run_worker(
     no_discovery: Annotated[
         bool, declare_option("no-discovery", "Dial only --router, as behind a load balancer.")
     ] = False,
-    tls_ca_file: Annotated[
-        Path | None, declare_option("tls-ca-file", "PEM authorities for wss. Default: the system's.")
-    ] = None,
+    tls_ca_file: WorkerCaFileOption = None,
     llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
     model: Annotated[str | None, _MODEL_OPTION] = None,
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
@@ -122,6 +125,15 @@ def run_worker(
 ) -> None:
     """Write answers for a cluster and earn credits. Ctrl-C gives notice and leaves."""
     router_urls = parse_router_urls(router, allow_plaintext=allow_plaintext)
+    if llama_server and not (model or simulate):
+        raise ConfigError("--llama-server needs --model, the name under which the routers offer it")
+    if (model or model_file or llama_server) if simulate else not model:
+        raise ConfigError("give either --model, or --simulate to write random words")
+    if not (program := shutil.which(llama_server_program)) and not (simulate or llama_server):
+        raise ConfigError(
+            f"{llama_server_program=} is not found: install llama.cpp (https://github.com/ggml-org/llama.cpp), "
+            "or give the URL of a running server with --llama-server"
+        )
     # A stopped terminal, a closed pipe or a full disk must not cost the running answers, or change the exit code.
     output = BoundedQueueHandler(descriptor=1)
     context.call_on_close(output.close)
@@ -130,10 +142,14 @@ def run_worker(
         line = msgspec.json.encode(event).decode() if as_json else f"{time.strftime('%X')} {event.describe()}"
         output.emit(logging.makeLogRecord({"msg": line if as_json else escape_control_characters(line)}))
 
+    ssl_context = create_client_context(tls_ca_file)
+    credential_file = find_credential_file(credential_file, router_urls)
+    if invitation is not None:
+        join_cluster(VolunteerClient(router_urls, ssl_context), invitation, credential_file, print_event)
     create_runner = partial(
         WorkerRunner,
-        credentials=_load_credentials(credential_file),
-        ssl_context=create_client_context(tls_ca_file),
+        credentials=load_credentials(credential_file),
+        ssl_context=ssl_context,
         router_urls=router_urls,
         uses_discovery=not no_discovery,
         notice_seconds=notice_seconds,
@@ -187,21 +203,12 @@ def run_worker(
         )
         await create_runner(back_end, stop_back_end=back_end.stop_server).run()
 
-    if llama_server and not (model or simulate):
-        raise ConfigError("--llama-server needs --model, the name under which the routers offer it")
-    if simulate and not (model or model_file or llama_server):
+    if simulate:
         asyncio.run(_report_errors(serve_simulated_model()))
-    elif simulate or not model:
-        raise ConfigError("give either --model, or --simulate to write random words")
     elif llama_server:
-        asyncio.run(_report_errors(serve_llama_model(llama_server, model)))
-    elif program := shutil.which(llama_server_program):
-        asyncio.run(_report_errors(serve_managed_model(program, model)))
+        asyncio.run(_report_errors(serve_llama_model(llama_server, str(model))))
     else:
-        raise ConfigError(
-            f"{llama_server_program=} is not found: install llama.cpp (https://github.com/ggml-org/llama.cpp), "
-            "or give the URL of a running server with --llama-server"
-        )
+        asyncio.run(_report_errors(serve_managed_model(str(program), str(model))))
 
 
 @app.command("fingerprint")
@@ -283,20 +290,6 @@ async def _report_errors(work: Awaitable[None]) -> None:
         raise CommandError(str(error)) from error
 
 
-def parse_router_urls(values: list[str], *, allow_plaintext: bool) -> list[str]:
-    urls = split_list(",".join(values))
-    for url in urls or [""]:
-        try:
-            parts = urlsplit(url)
-            if parts.scheme not in ("ws", "wss") or not parts.hostname or parts.port == 0:
-                raise ValueError("expected ws://host:port or wss://host:port")
-        except ValueError as error:
-            raise ConfigError(f"router={url!r}: {error}") from error
-        if parts.scheme == "ws" and not (allow_plaintext or is_loopback(parts.hostname)):
-            raise ConfigError(f"router={url!r} would send the credential unencrypted: use wss:// or --allow-plaintext")
-    return urls
-
-
 def _load_llama_api_key(key_file: Path | None) -> str:
     """Like the server's --api-key-file, the file may list several keys."""
     try:
@@ -307,18 +300,3 @@ def _load_llama_api_key(key_file: Path | None) -> str:
     if not key.isprintable():
         raise ConfigError(f"the key in --llama-api-key-file or ${LLAMA_API_KEY_VARIABLE} has a control character")
     return key
-
-
-def _load_credentials(credential_file: Path | None) -> CredentialStore:
-    try:
-        text = read_text_file(credential_file) if credential_file else os.environ.get(CREDENTIAL_VARIABLE, "")
-    except (OSError, ValueError) as error:
-        raise ConfigError(f"cannot read credential_file={credential_file}: {error}") from error
-    if (credential := parse_credential(text)) is None:
-        raise ConfigError(
-            f"--credential-file or ${CREDENTIAL_VARIABLE} must hold the credential (nfw...) that "
-            "`nobleflow volunteer enroll` printed"
-        )
-    # The renewals of a credential from the environment go to a file that is named after it.
-    renewal_file = DEFAULT_PAUSE_DIR / f"{hashlib.sha256(credential.encode()).hexdigest()[:16]}.credential"
-    return CredentialStore(credential, credential_file or renewal_file)

@@ -10,15 +10,22 @@ from nobleflow.ledger.client import LedgerClient, LedgerError
 from nobleflow.protocol.keys import NO_LIMITS, KeyLimits
 from nobleflow.protocol.ledger import (
     Amount,
+    ClaimWorker,
     CreateKey,
     FindKey,
+    FindWorker,
+    GetInvitation,
     GetRevocations,
     GetWallets,
+    GetWorkerAccounts,
     Identifier,
+    Invitation,
     KeyInfo,
     ListReceipts,
     OperationError,
+    RevokeInvitation,
     WithdrawEarnings,
+    WorkerAccount,
 )
 
 
@@ -61,6 +68,33 @@ async def find_key(client: LedgerClient, wallet_id: str, key_id: str, timeout_se
         if not (await client.execute(search, timeout_seconds)).receipts:
             raise LedgerError(OperationError("not_found", f"{wallet_id=} has no {key_id=}, and no receipt names it"))
     return page.keys[0] if page.keys else None
+
+
+async def record_workers(client: LedgerClient, worker_ids: Sequence[str], timeout_seconds: float) -> None:
+    """It does nothing at cluster version 1."""
+    if await client.supports_operation(ClaimWorker, timeout_seconds):
+        await asyncio.gather(*(client.execute(ClaimWorker(worker_id), timeout_seconds) for worker_id in worker_ids))
+
+
+async def require_known_worker(client: LedgerClient, worker_id: str, timeout_seconds: float) -> None:
+    """Raise LedgerError for an unknown id. At cluster version 1 the ledger records no workers, and so cannot know."""
+    if not await client.supports_operation(FindWorker, timeout_seconds):
+        return
+    enrollment, accounts, revocations = await asyncio.gather(
+        client.execute(FindWorker(worker_id), timeout_seconds),
+        client.execute(GetWorkerAccounts([worker_id]), timeout_seconds),
+        client.execute(GetRevocations([], [worker_id]), timeout_seconds),
+    )
+    has_account = accounts.accounts != [WorkerAccount(worker_id)]
+    if enrollment.process_id is None and not (has_account or revocations.worker_ids or revocations.reissues):
+        advice = "if its credential was created without the ledger, repeat this with allow_unknown (--allow-unknown)"
+        raise LedgerError(OperationError("not_found", f"{worker_id=} was never enrolled or connected; {advice}"))
+
+
+async def revoke_invitation(client: LedgerClient, invitation_id: str, timeout_seconds: float) -> Invitation:
+    """An unknown id fails in the read, so no delayed copy can revoke an invitation that is created later."""
+    await client.execute(GetInvitation(invitation_id), timeout_seconds)
+    return (await client.execute(RevokeInvitation(invitation_id), timeout_seconds)).invitations[0]
 
 
 async def pay_out_earnings(

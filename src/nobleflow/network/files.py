@@ -1,9 +1,11 @@
 """Small files: those that people edit, and those that must never be seen half written."""
 
+import contextlib
 import json
 import os
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 
@@ -15,6 +17,16 @@ def read_text_file(path: Path) -> str:
 
 def replace_file(path: Path, content: bytes) -> None:
     """Replace `path` atomically and durably, with mode 0600 and the owner of the replaced file."""
+    _write_file(path, content, os.replace)
+
+
+def create_file(path: Path, content: bytes) -> None:
+    """As `replace_file`, but an existing file stays, also if two processes create it at once."""
+    with contextlib.suppress(FileExistsError):
+        _write_file(path, content, os.link)
+
+
+def _write_file(path: Path, content: bytes, publish_file: Callable[[str, Path], None]) -> None:
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with open(descriptor, "wb") as file:
@@ -23,10 +35,9 @@ def replace_file(path: Path, content: bytes) -> None:
             file.write(content)
             file.flush()
             os.fsync(descriptor)
-        os.replace(temporary_name, path)
-    except OSError:
-        os.unlink(temporary_name)
-        raise
+        publish_file(temporary_name, path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
     if sys.platform != "win32":  # Windows cannot open a directory.
         sync_path(path.parent)
 

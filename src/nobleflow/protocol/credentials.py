@@ -112,6 +112,18 @@ def verify_worker_credential(secrets: Secrets, token: str) -> WorkerCredential |
     return None
 
 
+def sign_invitation(secrets: Secrets, invitation_id: str) -> str:
+    return _sign_fields(secrets, "nfi", invitation_id)
+
+
+def verify_invitation(secrets: Secrets, token: str) -> str | None:
+    """Return its id. One that a leaked secret has signed may be forged, and must not get a current credential."""
+    match _verify_fields(secrets, "nfi", token):
+        case invitation_id, secret_id if not secrets.is_signing_secret_leaked or _is_secret_current(secrets, secret_id):
+            return invitation_id
+    return None
+
+
 def renew_worker_credential(secrets: Secrets, credential: WorkerCredential) -> str | None:
     """Return the same credential under the current signing secret, or None if it has that one or may be forged."""
     if secrets.is_signing_secret_leaked or not is_credential_old(secrets, credential):
@@ -120,7 +132,11 @@ def renew_worker_credential(secrets: Secrets, credential: WorkerCredential) -> s
 
 
 def is_credential_old(secrets: Secrets, credential: WorkerCredential) -> bool:
-    return credential.secret_id != compute_secret_id(secrets.signing_secrets[0])
+    return not _is_secret_current(secrets, credential.secret_id)
+
+
+def _is_secret_current(secrets: Secrets, secret_id: str) -> bool:
+    return secret_id == compute_secret_id(secrets.signing_secrets[0])
 
 
 def sign_resume_token(secrets: Secrets, api_key: ApiKey, receipt: str) -> str:

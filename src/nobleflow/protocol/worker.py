@@ -24,6 +24,7 @@ from nobleflow.protocol.generation import (
     encode_tool_prompts,
 )
 from nobleflow.protocol.model_source import ModelSource
+from nobleflow.protocol.standing import WorkerStatus
 
 PROTOCOL_VERSION = 2
 WORKER_PATH = "/v1/worker"
@@ -103,6 +104,8 @@ class Hello(Frame, tag="hello"):
     """Routers ignore those that are not in their CAPABILITIES."""
     follows_timeout: bool = False
     """Its previous connection fell silent, so its own network may be losing packets."""
+    instance_id: Count = 0
+    """Random for each run of the worker, which tells a reconnection from a second worker. 0 is unknown."""
 
 
 class Accepted(Frame, tag="accepted"):
@@ -306,6 +309,8 @@ class ClaimResult(Frame, tag="claim_result"):
     amount: int
     epoch: int
     """Of the claim. A worker that was preempted can hold a later epoch of the same receipt."""
+    cause: str | None = None
+    """With `fenced`: why the worker earns nothing."""
 
 
 class Earnings(Frame, tag="earnings"):
@@ -316,6 +321,8 @@ class Earnings(Frame, tag="earnings"):
     clawed_back: int
     renewed_credential: str | None = None
     """Set while the connection's credential has an older signing secret. The worker stores it and reconnects."""
+    standing: WorkerStatus | None = None
+    """The frame is also sent when the worker's quarantine or slot limit changes."""
 
 
 class ServedModel(Frame):
@@ -334,6 +341,8 @@ class Rejected(Frame, tag="rejected"):
     is_permanent: bool
     served_models: list[ServedModel] = []
     """Set if the model or the fingerprint of Hello is the cause."""
+    is_duplicate: bool = False
+    """Another worker serves with this credential. Each reconnection would lengthen the quarantine of both."""
 
 
 RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Forget | Move | ClaimResult | Earnings | Rejected

@@ -58,6 +58,7 @@ class WorkerAgent:
         random: Random,
         observer: WorkerObserver | None = None,
         directory: RouterDirectory | None = None,
+        instance_id: int = 0,
     ) -> None:
         """Without `uses_discovery` the agent dials only `router_urls`, as it must behind a load balancer.
 
@@ -66,6 +67,7 @@ class WorkerAgent:
         self.jobs: dict[str, Job] = {}
         self.is_departing = False
         self._generator = generator
+        self._instance_id = instance_id
         self._timers = timers
         self._observer = observer or WorkerObserver()
         directory = directory or RouterDirectory(router_urls, uses_discovery=uses_discovery, random=random)
@@ -163,6 +165,7 @@ class WorkerAgent:
             extra_sequence_count=profile.extra_sequence_count,
             shared_context_tokens=profile.shared_context_tokens,
             follows_timeout=self._link.has_timed_out,
+            instance_id=self._instance_id,
         )
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
@@ -211,6 +214,8 @@ class WorkerAgent:
             self._observer.handle_earnings(frame)
         elif isinstance(frame, Rejected):
             self._observer.handle_served_models(frame.served_models)
+            if frame.is_duplicate:
+                self._observer.handle_duplicate(frame.message)
 
     def _prepare_job(self, frame: Prepare) -> None:
         if frame.receipt in self.jobs:

@@ -53,7 +53,7 @@ class ClaimTracker:
             return
         if result.status != "pending":
             self._remove_claim(result.receipt)
-        self._observer.handle_claim_result(result.receipt, claim.epoch, result.status, result.amount)
+        self._observer.handle_claim_result(result)
 
     def close(self) -> None:
         for receipt in list(self._claims):

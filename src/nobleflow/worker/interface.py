@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimStatus, Earnings, RefusalReason, ServedModel, Welcome
+from nobleflow.protocol.worker import ClaimResult, Earnings, RefusalReason, ServedModel, Welcome
 from nobleflow.worker.context_cache import ContextCache
 from nobleflow.worker.job import Job
 
@@ -156,10 +156,13 @@ class WorkerObserver:
     def handle_rejected(self, message: str) -> None:
         """The routers refused this worker permanently, and the agent has closed."""
 
+    def handle_duplicate(self, message: str) -> None:
+        """Another worker serves with this one's credential. The agent reconnects unless it is closed."""
+
     def handle_job_removed(self, job: Job) -> None:
         pass
 
-    def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
+    def handle_claim_result(self, result: ClaimResult) -> None:
         pass
 
     def handle_earnings(self, earnings: Earnings) -> None:

@@ -89,6 +89,7 @@ class WorkerRunner:
             timers=asyncio.get_running_loop(),
             random=Random(),
             observer=self._observer,
+            instance_id=Random().randrange(1, 1 << 31),
         )
         self._signal_count = 0
         self._printed_totals: Totals | None = None
@@ -202,6 +203,8 @@ class WorkerRunner:
         deadline = time.monotonic() + timeout_seconds
         while condition() and time.monotonic() < deadline and self._signal_count < 2:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            if self._observer.duplicate_message is not None:
+                raise WorkerError(self._observer.duplicate_message)
             if self._observer.rejection_message is not None:
                 raise _RejectedError(self._observer.rejection_message)
             if time.monotonic() >= self._next_reload_time:

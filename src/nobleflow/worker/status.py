@@ -5,9 +5,10 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimStatus, Earnings, ServedModel, Welcome
+from nobleflow.protocol.worker import ClaimResult, ClaimStatus, Earnings, ServedModel, Welcome
 from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
+from nobleflow.worker.standing import explain_unpaid_answer, list_restrictions
 
 
 class Event(Struct, tag_field="event"):
@@ -36,12 +37,13 @@ class ClaimAnswered(Event, tag="claim"):
     epoch: int
     status: ClaimStatus
     amount: int
+    cause: str | None = None
 
     def describe(self) -> str:
         if self.status == "paid":
             return f"Earned {self.amount:,} credits for {self.receipt}."
         if self.status == "fenced":
-            return f"Earned nothing for {self.receipt}: it was handed off or interrupted."
+            return f"Earned nothing for {self.receipt}: {explain_unpaid_answer(self.cause)}"
         if self.status == "refused":
             return f"Earned nothing for {self.receipt}: the ledger refused its settlement. Tell the operator."
         return f"The routers no longer store {self.receipt}; the ledger has any pay for it."
@@ -57,6 +59,31 @@ class LifetimeEarnings(Event, tag="lifetime"):
     def describe(self) -> str:
         clawback = f", {self.clawed_back:,} clawed back" if self.clawed_back else ""
         return f"Lifetime: {self.earned:,} credits earned, {self.paid_out:,} paid out{clawback}."
+
+
+class Restricted(Event, tag="restricted"):
+    """The worker gets less work or pay than it could."""
+
+    kind: str
+    message: str
+
+    def describe(self) -> str:
+        return self.message
+
+
+class Enrolled(Event, tag="enrolled"):
+    worker_id: str
+    path: str
+
+    def describe(self) -> str:
+        return f"Joined as {self.worker_id}. Your earnings belong to the credential in {self.path}, so back it up."
+
+
+class JoinDelayed(Event, tag="join_delayed"):
+    reason: str
+
+    def describe(self) -> str:
+        return f"Cannot join yet ({self.reason}). Retrying."
 
 
 class Departing(Event, tag="departing"):
@@ -201,6 +228,7 @@ class StatusObserver(WorkerObserver):
     def __init__(self, print_event: Callable[[Event], None]) -> None:
         self.totals = Totals()
         self.rejection_message: str | None = None
+        self.duplicate_message: str | None = None
         self.served_models: list[ServedModel] = []
         """Of all routers that have refused the model since the last welcome, the latest first."""
         self.expects_refusal = False
@@ -210,6 +238,7 @@ class StatusObserver(WorkerObserver):
         self._is_outage_reported = False
         self._connection: Connected
         self._earnings: LifetimeEarnings | None = None
+        self._restrictions: dict[str, str] = {}
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:
         self._connection = Connected(welcome.worker_id, welcome.router_id, url)
@@ -232,19 +261,27 @@ class StatusObserver(WorkerObserver):
     def handle_rejected(self, message: str) -> None:
         self.rejection_message = message
 
+    def handle_duplicate(self, message: str) -> None:
+        self.duplicate_message = message
+
     def handle_earnings(self, earnings: Earnings) -> None:
         self.renewed_credential = earnings.renewed_credential
         if (event := LifetimeEarnings(earnings.earned, earnings.paid_out, earnings.clawed_back)) != self._earnings:
             self._earnings = event
             self._print_event(event)
+        restrictions = list_restrictions(earnings.standing) if earnings.standing else {}
+        for kind, message in restrictions.items():
+            if message != self._restrictions.get(kind):
+                self._print_event(Restricted(kind, message))
+        self._restrictions = restrictions
 
     def handle_job_removed(self, job: Job) -> None:
         self.totals.generated_token_count += len(job.token_ids)
 
-    def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
-        if status == "pending":
+    def handle_claim_result(self, result: ClaimResult) -> None:
+        if result.status == "pending":
             return
-        self.totals.paid_job_count += status == "paid"
-        self.totals.unpaid_job_count += status in ("fenced", "refused")
-        self.totals.earned_credits += amount
-        self._print_event(ClaimAnswered(receipt, epoch, status, amount))
+        self.totals.paid_job_count += result.status == "paid"
+        self.totals.unpaid_job_count += result.status in ("fenced", "refused")
+        self.totals.earned_credits += result.amount
+        self._print_event(ClaimAnswered(result.receipt, result.epoch, result.status, result.amount, result.cause))

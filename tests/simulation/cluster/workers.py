@@ -238,8 +238,8 @@ class Worker(WorkerObserver):
     def handle_job_removed(self, job):
         self.removed_jobs.append(job)
 
-    def handle_claim_result(self, receipt, epoch, status, amount):
-        self.claim_results.append((receipt, epoch, status, amount))
+    def handle_claim_result(self, result):
+        self.claim_results.append((result.receipt, result.epoch, result.status, result.amount))
 
 
 def build_profile(

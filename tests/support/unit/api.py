@@ -136,7 +136,9 @@ async def endpoint() -> AsyncIterator[Endpoint]:
     listening_socket = socket.create_server(("127.0.0.1", 0))
     async with aiohttp.ClientSession() as session:
         endpoint = Endpoint(listening_socket.getsockname()[1], session)
-        server = WorkerEndpoint(secrets=SECRETS, revocations=endpoint.revocations, attach_worker=endpoint.attach_worker)
+        server = WorkerEndpoint(
+            secrets=SECRETS, revocations=endpoint.revocations, attach_worker=endpoint.attach_worker, answer_request=None
+        )
         server.start(endpoint.table, listening_socket, max_connections=2)
         yield endpoint
         endpoint.table.close()

@@ -192,8 +192,8 @@ class FakeWorker(WorkerObserver):
         """Answer the newest attempt."""
         return self.connections[-1].welcome(**options)
 
-    def handle_claim_result(self, receipt, epoch, status, amount):
-        self.claim_results.append((receipt, epoch, status, amount))
+    def handle_claim_result(self, result):
+        self.claim_results.append((result.receipt, result.epoch, result.status, result.amount))
 
     def handle_rejected(self, message):
         self.rejections.append(message)

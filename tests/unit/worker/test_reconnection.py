@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from nobleflow.cli.worker import parse_router_urls
+from nobleflow.cli.worker_access import parse_router_urls
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.worker import (
     ROUTER_TIMEOUT_SECONDS,

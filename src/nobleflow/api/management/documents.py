@@ -7,12 +7,14 @@ from msgspec import Meta, Struct
 from nobleflow.ledger.administration import Payout, PayoutResult
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS, MaxSlots
 from nobleflow.protocol.diagnosis import Diagnosis
+from nobleflow.protocol.invitations import InvitationId, IssuedCredential, MaxVolunteers
 from nobleflow.protocol.keys import NO_LIMITS, KeyLimits
 from nobleflow.protocol.ledger import (
     MAX_CREDITS,
     Amount,
     ConcurrencyLimit,
     Identifier,
+    Invitation,
     KeyInfo,
     ReceiptInfo,
     Transfer,
@@ -61,6 +63,12 @@ class EnrollmentBody(RequestBody):
     max_slots: MaxSlots = DEFAULT_MAX_SLOTS
 
 
+class InvitationBody(RequestBody):
+    max_volunteers: MaxVolunteers
+    invitation_id: InvitationId | None = None
+    max_slots: MaxSlots = DEFAULT_MAX_SLOTS
+
+
 class CredentialBody(RequestBody):
     credential_id: Identifier | None = None
     max_slots: MaxSlots = DEFAULT_MAX_SLOTS
@@ -95,9 +103,12 @@ class IssuedKey(Struct):
     api_key: str
 
 
-class IssuedCredential(Struct):
-    worker_id: str
-    credential: str
+class IssuedInvitation(Invitation):
+    invitation: str
+
+
+class ManagedInvitationList(Struct):
+    invitations: list[Invitation]
 
 
 class Revoked(Struct):

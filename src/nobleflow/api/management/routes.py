@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import cast
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import asdict, astuple
 
 from nobleflow.api.authentication import build_not_found_error
 from nobleflow.api.context import ApiContext
@@ -15,9 +15,10 @@ from nobleflow.api.management.endpoint import Endpoint, Handler
 from nobleflow.api.routing import Route
 from nobleflow.ledger import administration
 from nobleflow.protocol import ledger
-from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_worker_credential
+from nobleflow.protocol.credentials import generate_id, sign_api_key, sign_invitation, sign_worker_credential
 from nobleflow.protocol.diagnosis import describe_receipt
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.invitations import InvitationId, IssuedCredential
 from nobleflow.protocol.keys import KeyLimits
 from nobleflow.protocol.ledger import Identifier, Receipt, Sequence, TransferKind, UnixSeconds, WorkerAccount
 from nobleflow.protocol.revocations import RevocationEntry, describe_unconfirmed_revocation
@@ -147,6 +148,7 @@ async def enroll_volunteers(context: ApiContext, body: documents.EnrollmentBody)
     is_replaced = context.revocations.is_credential_replaced
     if worker_ids := [id_ for id_ in body.worker_ids if is_replaced(id_, credential_ids.get(id_, ""))]:
         raise RequestError("conflict", f"the ledger lacks the newest credential of {worker_ids=}; reissue it")
+    await wait_for_ledger(administration.record_workers(context.ledger, body.worker_ids, LEDGER_TIMEOUT_SECONDS))
     return documents.CredentialList(
         [_issue_credential(context, id_, credential_ids.get(id_, ""), body.max_slots) for id_ in body.worker_ids]
     )
@@ -167,8 +169,12 @@ async def get_volunteer(context: ApiContext, worker_id: Identifier) -> WorkerAcc
 
 
 @_add_endpoint("delete", "/volunteers/{worker_id}")
-async def revoke_volunteer(context: ApiContext, worker_id: Identifier) -> documents.Revoked:
-    """Disconnect a worker and refuse its id permanently. It keeps its earnings."""
+async def revoke_volunteer(
+    context: ApiContext, worker_id: Identifier, allow_unknown: bool = False
+) -> documents.Revoked:
+    """Disconnect a worker and refuse its id permanently. An unknown one gets 404 without allow_unknown."""
+    if not allow_unknown:
+        await wait_for_ledger(administration.require_known_worker(context.ledger, worker_id, LEDGER_TIMEOUT_SECONDS))
     await call_ledger(context, ledger.RevokeWorker(worker_id))
     await _confirm_revocation(context, ("worker", worker_id, ""))
     return documents.Revoked(is_revoked=True)
@@ -177,7 +183,7 @@ async def revoke_volunteer(context: ApiContext, worker_id: Identifier) -> docume
 @_add_endpoint("post", "/volunteers/{worker_id}/credentials")
 async def reissue_credential(
     context: ApiContext, worker_id: Identifier, body: documents.CredentialBody
-) -> documents.IssuedCredential:
+) -> IssuedCredential:
     """Create a new credential and refuse the earlier ones, once for each credential_id. The default is a random one."""
     credential_id = body.credential_id or generate_id("credential")
     # A replaced id is a repeat. A restored ledger may lack it, and would take it as the newest.
@@ -206,6 +212,41 @@ async def claw_back_earnings(context: ApiContext, worker_id: Identifier, body: d
     """Move unpaid earnings to the operator's revenue, once for each clawback_id."""
     operation = ledger.WithdrawEarnings("clawback", worker_id, body.clawback_id, body.amount)
     return (await call_ledger(context, operation)).accounts[0]
+
+
+# Invitations.
+
+
+@_add_endpoint("post", "/invitations")
+async def create_invitation(context: ApiContext, body: documents.InvitationBody) -> documents.IssuedInvitation:
+    """Create an invitation that enrolls up to max_volunteers workers. The same invitation_id gives the same one."""
+    invitation_id = body.invitation_id or generate_id("invited")
+    result = await call_ledger(context, ledger.CreateInvitation(invitation_id, body.max_volunteers, body.max_slots))
+    token = sign_invitation(context.secrets, invitation_id)
+    return documents.IssuedInvitation(**asdict(result.invitations[0]), invitation=token)
+
+
+@_add_endpoint("get", "/invitations")
+async def list_invitations(
+    context: ApiContext, after: InvitationId | None = None, limit: ItemCount = 100
+) -> documents.ManagedInvitationList:
+    """List the invitations by id. `after` is the last id of the previous page."""
+    page = await call_ledger(context, ledger.ListInvitations(after, limit))
+    return documents.ManagedInvitationList(page.invitations)
+
+
+@_add_endpoint("get", "/invitations/{invitation_id}")
+async def get_invitation(context: ApiContext, invitation_id: InvitationId) -> ledger.Invitation:
+    """Get an invitation's limits, and how many volunteers it has enrolled."""
+    return (await call_ledger(context, ledger.GetInvitation(invitation_id))).invitations[0]
+
+
+@_add_endpoint("delete", "/invitations/{invitation_id}")
+async def revoke_invitation(context: ApiContext, invitation_id: InvitationId) -> ledger.Invitation:
+    """Refuse further volunteers permanently. Those that have joined stay."""
+    return await wait_for_ledger(
+        administration.revoke_invitation(context.ledger, invitation_id, LEDGER_TIMEOUT_SECONDS)
+    )
 
 
 # Usage, receipts and transfers.
@@ -308,9 +349,5 @@ async def _load_receipt(context: ApiContext, receipt: str) -> ManagedReceipt:
     return ManagedReceipt(**describe_receipt(info))
 
 
-def _issue_credential(
-    context: ApiContext, worker_id: str, credential_id: str, max_slots: int
-) -> documents.IssuedCredential:
-    return documents.IssuedCredential(
-        worker_id, sign_worker_credential(context.secrets, worker_id, credential_id, max_slots)
-    )
+def _issue_credential(context: ApiContext, worker_id: str, credential_id: str, max_slots: int) -> IssuedCredential:
+    return IssuedCredential(worker_id, sign_worker_credential(context.secrets, worker_id, credential_id, max_slots))

@@ -19,7 +19,7 @@ from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.worker_network import WorkerNetwork
 from nobleflow.bench.settings import BenchError
 from nobleflow.protocol.generation import GenerationRequest
-from nobleflow.protocol.worker import Assign, ClaimStatus, Prepare, Stop, Welcome
+from nobleflow.protocol.worker import Assign, ClaimResult, Prepare, Stop, Welcome
 from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated import SimulatedJob
@@ -108,8 +108,9 @@ class WorkerRecorder(WorkerObserver):
     def handle_rejected(self, message: str) -> None:
         raise BenchError(f"a router rejected worker_id={self.record.worker_id} permanently: {message}")
 
-    def handle_claim_result(self, receipt: str, epoch: int, status: ClaimStatus, amount: int) -> None:
-        claim = ClaimRecord(receipt, self.record.worker_id, epoch, self._context.get_time(), status, amount)
+    def handle_claim_result(self, result: ClaimResult) -> None:
+        now = self._context.get_time()
+        claim = ClaimRecord(result.receipt, self.record.worker_id, result.epoch, now, result.status, result.amount)
         self._context.history.write_stream_record(claim)
 
     def _get_session_time(self) -> float:

@@ -50,6 +50,7 @@ class Earnings(msgspec.Struct, array_like=True, gc=False):
     earned: int = 0
     handoff_count: int = 0
     archived_payment: int = 0
+    unpaid_counts: dict[str, int] | None = None
 
 
 class Switch(msgspec.Struct, array_like=True):

@@ -26,6 +26,7 @@ from nobleflow.ledger.wallets.refund_rows import (
     list_dependent_keys,
     parse_retry_subject,
 )
+from nobleflow.ledger.wallets.transfer_rules import add_unpaid_answer
 from nobleflow.protocol.keys import KeyAccount
 
 _COMPACTION_BYTES = 2 * MAX_GROUP_ROWS * layout.KEY_ENTRY_BYTES
@@ -74,6 +75,7 @@ class LogTransaction:
         for worker_id, row in (yield from self.load_earnings(keys.worker_ids)).items():
             self.state.earnings[worker_id] = self.state.earnings.get(worker_id, 0) + row.earned
             self.state.handoff_counts[worker_id] = self.state.handoff_counts.get(worker_id, 0) + row.handoff_count
+            self.state.unpaid_counts[worker_id] = row.unpaid_counts or {}
         for dependent_keys in list_dependent_keys(keys, self.state):
             yield from self._load_dependent_rows(dependent_keys)
         yield from self.load_api_keys(self._list_api_keys(keys))
@@ -220,11 +222,15 @@ class LogTransaction:
         self.store_wallets(changes.wallets.values())
         self.store_api_keys(changes.keys.values())
         yield from self.store_revocations(subject for _, subject, _ in changes.revocations)
-        earnings = yield from self.load_earnings(changes.payments | changes.handoff_counts)
+        earnings = yield from self.load_earnings(
+            {**changes.payments, **changes.handoff_counts, **dict(changes.unpaid_causes)}
+        )
         for worker_id, amount in changes.payments.items():
             earnings[worker_id].earned += amount
         for worker_id, count in changes.handoff_counts.items():
             earnings[worker_id].handoff_count += count
+        for worker_id, cause in changes.unpaid_causes:
+            earnings[worker_id].unpaid_counts = add_unpaid_answer(earnings[worker_id].unpaid_counts, cause)
         self.store_earnings(earnings)
         yield from self._mark_retries(set(filter(None, map(parse_retry_subject, changes.fences))))
         yield from self._index_keys(list(filter(_is_indexed, (*new_records, *filter(get_call_group, closed_records)))))

@@ -9,6 +9,7 @@ from nobleflow.ledger.log.storage import LogStorage, get_log
 from nobleflow.ledger.log.usage import compute_usage
 from nobleflow.ledger.log.usage_sums import get_list_time
 from nobleflow.ledger.rules import describe_receipt
+from nobleflow.ledger.service.enrollment_lists import list_enrollments, list_invitations
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, get_time_bound
 from nobleflow.ledger.storage.interface import (
     MAX_LIST_DELAY_SECONDS,
@@ -29,6 +30,8 @@ from nobleflow.protocol.ledger import (
     NEEDS_LOG_MESSAGE,
     Audit,
     GetUsage,
+    ListEnrollments,
+    ListInvitations,
     ListKeys,
     ListReceipts,
     ListSelfDealing,
@@ -81,6 +84,10 @@ class Scanner:
                 page = await _list_worker_accounts(storage, operation)
                 worker_ids = [account.worker_id for account in page.accounts]
                 return await reports.list_worker_accounts(log, operation, worker_ids) if log else page
+            case ListInvitations():
+                return await list_invitations(storage, operation)
+            case ListEnrollments():
+                return await list_enrollments(storage, operation)
             case ListSelfDealing():
                 return await (
                     reports.list_self_dealing(log, operation) if log else list_self_dealing(storage, operation)

@@ -22,6 +22,7 @@ from nobleflow.ledger.wallets.refund_rules import (
     record_retry,
     refund_settlement,
 )
+from nobleflow.ledger.wallets.transfer_rules import add_unpaid_answer
 from nobleflow.protocol.identifiers import encode_receipt, get_segment_time
 from nobleflow.protocol.keys import HOLD_DIVISOR, KeyAccount
 from nobleflow.protocol.ledger import (
@@ -220,6 +221,9 @@ def settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     for replaced_id in operation.replaced_worker_ids:
         for counts in (state.handoff_counts, state.changes.handoff_counts):
             counts[replaced_id] = counts.get(replaced_id, 0) + 1
+    for unpaid_id, cause in operation.unpaid_causes if state.has_log else ():
+        state.unpaid_counts[unpaid_id] = add_unpaid_answer(state.unpaid_counts.get(unpaid_id), cause)
+        state.changes.unpaid_causes.append((unpaid_id, cause))
     return SettleResult("settled")
 
 

@@ -101,7 +101,14 @@ def describe_wallet(wallet: Wallet) -> WalletInfo:
 def describe_worker(state: LedgerState, worker_id: str) -> WorkerAccount:
     row = state.withdrawals.get(worker_id) or Withdrawals(worker_id)
     earned, handoff_count = state.earnings.get(worker_id, 0), state.handoff_counts.get(worker_id, 0)
-    return build_worker_account(worker_id, earned, row.paid_out, row.clawed_back, handoff_count)
+    account = build_worker_account(worker_id, earned, row.paid_out, row.clawed_back, handoff_count)
+    account.unpaid_counts = state.unpaid_counts.get(worker_id, {})
+    return account
+
+
+def add_unpaid_answer(counts: dict[str, int] | None, cause: str) -> dict[str, int]:
+    """Return a copy, because an earlier result of the batch may hold `counts`."""
+    return {**(counts or {}), cause: (counts or {}).get(cause, 0) + 1}
 
 
 def build_worker_account(

@@ -3,16 +3,17 @@
 import asyncio
 import itertools
 from collections.abc import Callable, Sequence
+from typing import ClassVar
 
 from msgspec import Struct
 
-from nobleflow.api.operations import WorkerConnectionStatus
 from nobleflow.cluster.interface import Peer, ProcessInfo
 from nobleflow.cluster.topology import NEIGHBOR_DISTANCE
 from nobleflow.journal.deletion.tombstones import SerialSet
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.revocations import RevocationEntry
 from nobleflow.protocol.secret_versions import SecretVersions
+from nobleflow.protocol.standing import WorkerConnectionStatus
 from nobleflow.router.admin.process_status import ProcessStatus
 from nobleflow.router.admin.segment_copies import SegmentCopy
 from nobleflow.router.admin.segment_inventory import Inventory
@@ -68,6 +69,23 @@ class ConnectedWorkers(Struct, tag=True):
     workers: dict[str, WorkerConnectionStatus]
 
 
+class InspectWorker(Struct, tag=True):
+    min_cluster_version: ClassVar[int] = 2
+
+    worker_id: str
+
+
+class WorkerActivity(Struct, tag=True):
+    """The times are on the sender's monotonic clock."""
+
+    min_cluster_version: ClassVar[int] = 2
+
+    connection: WorkerConnectionStatus | None = None
+    answered_at: float = 0.0
+    active_at: float = 0.0
+    """The worker has used the connection after this time."""
+
+
 class PullRevocations(Struct, tag=True):
     """Ask for the entries from `start_index` on, or from 0 if the receiver has another `boot_id`."""
 
@@ -115,6 +133,7 @@ Request = (
     | CheckVersion
     | GetSecretVersions
     | ListWorkers
+    | InspectWorker
     | GetStatus
     | StartDrain
     | RetireRouter
@@ -128,6 +147,7 @@ Answer = (
     | Confirmation
     | SecretVersions
     | ConnectedWorkers
+    | WorkerActivity
     | ProcessStatus
     | SegmentCopy
     | Inventory

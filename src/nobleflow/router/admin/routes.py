@@ -21,7 +21,7 @@ from nobleflow.protocol.identifiers import (
     ProcessId,
     build_process_id,
 )
-from nobleflow.protocol.ledger import ListWorkerAccounts
+from nobleflow.protocol.ledger import ListEnrollments, ListWorkerAccounts
 from nobleflow.protocol.revocations import RevocationEntry
 from nobleflow.router.admin.cluster_status import ProcessReport, build_cluster_status
 from nobleflow.router.admin.metrics import CONTENT_TYPE, format_metrics
@@ -152,11 +152,14 @@ class AdminApi:
         authorize_admin(request)
         after = request.head.query.get("after")
         accounts = (await call_ledger(self._context, ListWorkerAccounts(after, WORKER_PAGE_SIZE))).accounts
+        enrolled_ids = []
+        if self._context.cluster_version.allows_type(ListEnrollments):
+            enrolled_ids = (await call_ledger(self._context, ListEnrollments(after, WORKER_PAGE_SIZE))).worker_ids
         query = ListWorkers(after or "", WORKER_PAGE_SIZE)
         process_ids = [info.process_id for info in self._list_processes(only_alive=True)]
         answers = await self._caller.call_processes(process_ids, query)
         return build_json_response(
-            build_worker_page(query, accounts, answers, self._histories.find_quarantined_workers())
+            build_worker_page(query, accounts, enrolled_ids, answers, self._histories.find_quarantined_workers())
         )
 
     async def _confirm_revocation(self, request: Request) -> Response:

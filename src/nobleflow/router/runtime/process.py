@@ -16,6 +16,7 @@ from nobleflow.api.earnings_publisher import publish_earnings
 from nobleflow.api.grammar_compiler import GrammarCompiler
 from nobleflow.api.redirects import serve_weight
 from nobleflow.api.server import ApiServer
+from nobleflow.api.volunteer_requests import VolunteerApi
 from nobleflow.api.worker_endpoint import WorkerEndpoint
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.connections.siblings import Inbox, SiblingExchange
@@ -50,6 +51,7 @@ from nobleflow.router.admin.peer_calls import (
     GetSecretVersions,
     GetStatus,
     InspectSegment,
+    InspectWorker,
     ListWorkers,
     PullRevocations,
     Request,
@@ -89,6 +91,7 @@ from nobleflow.router.runtime.security import monitor_ledger_certificates, reloa
 from nobleflow.router.runtime.served_models import ServedModels
 from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, EXIT_RETIRED
 from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
+from nobleflow.router.runtime.worker_directory import WorkerDirectory
 
 REVOCATION_INTERVAL_SECONDS = 1.0
 DIRECTORY_INTERVAL_SECONDS = 1.0
@@ -219,10 +222,14 @@ class RouterProcess:
             self._driver.caller,
             self._core.set_secret_missing,
         )
+        self._worker_directory: WorkerDirectory = WorkerDirectory(
+            self._api_context, self._driver.caller, self._core.get_worker_sessions(), self._core.histories
+        )
         self._worker_endpoint = WorkerEndpoint(
             secrets=security.secrets,
             revocations=self._api_context.revocations,
             attach_worker=self._core.attach_worker,
+            answer_request=VolunteerApi(self._api_context, self._worker_directory.load_standing).answer_request,
         )
         self._has_had_workers = self._data_directory.has_had_workers()
         self._served_models = ServedModels(Path(config.data_dir, "served-models"))
@@ -255,7 +262,15 @@ class RouterProcess:
             self._watch_process_directories,
             self._record_first_worker,
             partial(self._served_models.follow_workers, self._count_model_workers),
-            partial(publish_earnings, self._ledger, self._security.secrets, self._worker_endpoint.attached_sockets),
+            partial(
+                publish_earnings,
+                self._ledger,
+                self._security.secrets,
+                self._worker_endpoint.attached_sockets,
+                self._core.get_worker_sessions(),
+                config.router_id,
+            ),
+            self._worker_directory.claim_workers,
             maintain_huge_pages,
             partial(announce_missing_members, self._core.journal, self._driver.membership),
         ]
@@ -465,6 +480,8 @@ class RouterProcess:
             return self._build_confirmation(request.version == self._cluster_version.supported.newest)
         if isinstance(request, GetSecretVersions):
             return self._secrets_sync.file_versions
+        if isinstance(request, InspectWorker):
+            return self._worker_directory.describe_activity(request.worker_id)
         if isinstance(request, ListWorkers):
             sessions, old_credential_ids = self._core.get_worker_sessions(), self._find_old_credential_workers()
             return describe_connected_workers(sessions, old_credential_ids, self._info.router_id, request)

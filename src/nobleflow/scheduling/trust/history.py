@@ -135,6 +135,9 @@ class HistoryTable:
             self._histories.popitem(last=False)
         return history
 
+    def find_history(self, worker_id: str) -> WorkerHistory | None:
+        return self._histories.get(worker_id)
+
     def find_quarantined_workers(self) -> dict[str, WorkerHistory]:
         """Include those whose quarantine has ended."""
         return {worker_id: history for worker_id, history in self._histories.items() if history.quarantine_count}

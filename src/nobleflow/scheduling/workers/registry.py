@@ -54,7 +54,7 @@ from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.evacuation import Evacuation
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
 from nobleflow.scheduling.workers.job import Job
-from nobleflow.scheduling.workers.session import WorkerSession
+from nobleflow.scheduling.workers.session import WorkerSession, describe_duplicate
 from nobleflow.scheduling.workers.silence import SilenceReview
 from nobleflow.scheduling.workers.unserved_models import UnservedModelWorkers
 
@@ -150,6 +150,8 @@ class WorkerRegistry:
         if not self.accepts_workers:
             return Rejected(f"router_id={self._info.router_id} is draining or has no quorum", is_permanent=False)
         if previous_session := self.sessions.get(worker_id):
+            if previous_session.is_other_live_worker(hello):
+                return Rejected(describe_duplicate(worker_id), is_permanent=False)
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
         now = self._context.clock.monotonic()
         pool = self._guest_pool if model_rejection else self.pools[self._pool_keys[hello.model]]

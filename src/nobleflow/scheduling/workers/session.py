@@ -7,6 +7,7 @@ from nobleflow.cluster.router_urls import AdvertisedUrls
 from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import expect_report
+from nobleflow.protocol.standing import DUPLICATE_CAUSE
 from nobleflow.protocol.worker import (
     CONTEXT_CACHE,
     MAX_CACHE_ENTRIES,
@@ -21,6 +22,7 @@ from nobleflow.protocol.worker import (
     Ping,
     Prepare,
     Refused,
+    Rejected,
     RouterFrame,
     Stop,
     is_long_request,
@@ -51,10 +53,15 @@ _MAX_COPY_SECONDS = 2.0
 _TLS_RECORD_BYTES = 16 << 10
 """A worker notices a long `Prepare` once this much has arrived, and then reports."""
 _SLOW_DOWNLINK_BYTES_PER_SECOND = 250_000
+_MAX_REPORT_DELAY_SECONDS = 10.0
 
 
 class ProtocolError(Exception):
     """The worker broke the protocol, which costs it the connection."""
+
+
+def describe_duplicate(worker_id: str) -> str:
+    return f"another worker is connected as {worker_id=}; each worker needs its own credential"
 
 
 class WorkerSession:
@@ -94,6 +101,23 @@ class WorkerSession:
         if self._deferred_frames:
             self.send_deferred_frames()
         self.connection.send_frame(ping)
+
+    # Workers that share a credential. See journal/shared-credentials.md.
+
+    def is_other_live_worker(self, hello: Hello) -> bool:
+        """If so, `hello` must not replace this session, or the two workers would take turns and lose their jobs."""
+        instance_ids = self.worker.instance_id, hello.instance_id
+        return all(instance_ids) and instance_ids[0] != instance_ids[1] and not self.worker.is_silent
+
+    def get_active_time(self) -> float:
+        """Return a time after which the worker has used this connection. It may report without echoing any ping."""
+        return max(self.worker.row.echoed_ping_sent_at, self.worker.row.heard_at - _MAX_REPORT_DELAY_SECONDS)
+
+    def reject_duplicate(self, now: float) -> None:
+        """The quarantine keeps a worker that reconnects from getting jobs before each detection."""
+        self._context.penalties.record_false_report(self.worker.worker_id, DUPLICATE_CAUSE, now)
+        self.connection.send_frame(Rejected(describe_duplicate(self.worker.worker_id), False, is_duplicate=True))
+        self.connection.close()
 
     # Frames from the worker.
 

@@ -44,7 +44,7 @@ class WorkerState:
         self.connected_at = now
         self.timed_out_at = now if hello.follows_timeout else -inf
         row.gaps_per_second = compute_burst_rate(history.gap_times, self.timed_out_at, now)
-        self.connection_number = hello.connection_number
+        self.connection_number, self.instance_id = hello.connection_number, hello.instance_id
         self._declared_slot_counts = hello.slot_count, hello.standby_slot_count
         self._extra_sequence_count, self._shared_token_count = hello.extra_sequence_count, hello.shared_context_tokens
         self.estimates = WorkerEstimates(hello, row)
@@ -78,6 +78,10 @@ class WorkerState:
 
     def detach_row(self, row: WorkerRow) -> None:
         self.row = self.estimates.row = row
+
+    @property
+    def declared_slot_count(self) -> int:
+        return self._declared_slot_counts[0]
 
     @property
     def is_slow(self) -> bool:

@@ -1,7 +1,10 @@
 """What a stream's committed state means in credits: its settlement, and the answer to a worker's claim."""
 
+from itertools import pairwise
+
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import Settle
+from nobleflow.protocol.standing import INTERRUPTED_CAUSE, REVOKED_CAUSE, UNKNOWN_CAUSE
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Claim, ClaimResult, ClaimStatus
 
@@ -20,11 +23,30 @@ def build_settlement(summary: StreamSummary, *, is_undelivered: bool, diagnosis:
         replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
         is_undelivered=is_undelivered,
         diagnosis=diagnosis,
+        unpaid_causes=() if payee_id and len(summary.assignments) == 1 else tuple(find_unpaid_causes(summary).items()),
     )
 
 
+def find_unpaid_causes(summary: StreamSummary) -> dict[str, str]:
+    """Return the cause for each worker that is known to earn nothing. protocol/standing.py lists the causes."""
+    causes = {
+        earlier.worker_id: UNKNOWN_CAUSE if later.cause == "first" else later.cause
+        for earlier, later in pairwise(summary.assignments)
+    }
+    if summary.assignments:
+        causes.pop(last_worker_id := summary.assignments[-1].worker_id, None)
+        if summary.end and summary.end.is_interrupted:
+            causes[last_worker_id] = INTERRUPTED_CAUSE
+        elif summary.is_payment_withheld:
+            causes[last_worker_id] = REVOKED_CAUSE
+    return causes
+
+
 def evaluate_claim(worker_id: str, claim: Claim, outcome: StreamSummary | RequestError) -> ClaimResult:
-    return ClaimResult(claim.receipt, *_get_status(worker_id, claim.epoch, outcome), claim.epoch)
+    result = ClaimResult(claim.receipt, *_get_status(worker_id, claim.epoch, outcome), claim.epoch)
+    if result.status == "fenced" and isinstance(outcome, StreamSummary):
+        result.cause = find_unpaid_causes(outcome).get(worker_id)
+    return result
 
 
 def _get_status(worker_id: str, epoch: int, outcome: StreamSummary | RequestError) -> tuple[ClaimStatus, int]:
