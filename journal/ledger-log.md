@@ -85,7 +85,7 @@ Lists took 0.04 to 0.6 s in that run at 8,000 operations/s, soon after its start
 | PostgreSQL's tables, indexes and TOAST, a sample | 480 | 250 | 230 |
 
 The log has the mirror's limit. When a test made a row unreadable in one copy and zeroed **the same row** in the other, the repair took the zeroed copy for an intact one, and the service
-answered without that batch or page. A stored page holds hundreds of wallets or receipts, and the first page of a table can hold all of the log, so such a double fault now loses more than it did. A lost batch has since become an error, and a lost page is [a known issue](bugs/pages-7-page-lost-in-both-copies.md).
+answered without that batch or page. A stored page holds hundreds of wallets or receipts, and the first page of a table can hold all of the log, so such a double fault now loses more than it did. Both have since [become errors](bugs/pages-7-page-lost-in-both-copies.md).
 
 Of eight defects that we put into the log's code, the first tests found five. The other three now fail a test too.
 

@@ -13,11 +13,18 @@ from itertools import chain, compress, filterfalse
 from typing import NamedTuple
 
 import msgspec
-import zstandard
 
 from nobleflow.ledger.log.layout import Locations
-from nobleflow.ledger.state import LogChanges, LogHead, LogKeys, LogRows, StateKeys, Steps
-from nobleflow.ledger.storage.interface import StorageUnavailableError
+from nobleflow.ledger.log.page_tree import (
+    LOAD_PAGE_COUNT,
+    PageTree,
+    TreeChanges,
+    compress_payload,
+    decompress_payload,
+    load_log_rows,
+)
+from nobleflow.ledger.state import LogChanges, LogHead, LogKeys, LogRows, Steps
+from nobleflow.ledger.storage.interface import DamageRecord, StorageUnavailableError
 
 MIN_LOG_BYTES = 16 << 20
 """No page is stored while the log is shorter. Its replay takes under a second."""
@@ -29,7 +36,6 @@ SPARE_BATCH_COUNT = 1200
 """Batches are kept for at least a minute after their pages are stored, for a service that is still reading them."""
 MAX_CLEAN_ROWS = 1_500_000
 MAX_CLEAN_SECONDS = 60.0
-LOAD_PAGE_COUNT = 256
 _PAGE_COST_ROWS = 4
 
 Rows = dict[bytes, bytes]
@@ -60,11 +66,14 @@ class Batch(msgspec.Struct, array_like=True):
     """Pages that were stored without rows."""
     puts: RowChanges = msgspec.field(default_factory=RowChanges)
     appends: RowChanges = msgspec.field(default_factory=RowChanges)
+    first_listed_sequence: int = 0
+    """See `PageTree`."""
 
 
 class PreparedBatch(NamedTuple):
     batch: Batch
     changes: LogChanges
+    tree_changes: TreeChanges
     byte_count: int
     flush_credit: float
 
@@ -92,14 +101,13 @@ class UndoLog:
 _encode = msgspec.msgpack.Encoder().encode
 _decode_rows = msgspec.msgpack.Decoder(Rows).decode
 _decode_batch = msgspec.msgpack.Decoder(Batch).decode
-_compress = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
-_decompress = zstandard.ZstdDecompressor().decompress
 
 
 class PageCache:
     """It changes only by committed batches, so a failed transaction leaves nothing to undo."""
 
-    def __init__(self) -> None:
+    def __init__(self, damage: DamageRecord) -> None:
+        self._damage = damage
         self.undo_logs: set[UndoLog] = set()
         self.discard_count = 0
         self.discard_pages()
@@ -109,7 +117,7 @@ class PageCache:
 
         self.discard_count += 1
         self._rows = RowStore()
-        self.head = LogHead()
+        self.head, self.tree = LogHead(), PageTree(self._damage)
         self.pages: dict[bytes, _Page] = {}
         self._dirty_pages: OrderedDict[bytes, _Page] = OrderedDict()
         self._clean_times: OrderedDict[bytes, float] = OrderedDict()
@@ -127,6 +135,14 @@ class PageCache:
     def list_dirty_names(self, low: bytes, high: bytes) -> list[bytes]:
         return [name for name in self._dirty_pages if low <= name < high]
 
+    def list_names(self, ranges: Sequence[tuple[bytes, bytes]]) -> Steps[set[bytes]]:
+        names = set((yield from load_log_rows(LogKeys(name_ranges=ranges))).names)
+        dirty_names = self.list_dirty_names(min(ranges)[0], max(ranges)[1])
+        for low, high in ranges:
+            names.update((yield from self.tree.list_names(low, high)))
+            names.update(name for name in dirty_names if low <= name < high)
+        return names
+
     def encode_page(self, name: bytes) -> bytes | bytearray:
         """Return the content of a loaded page, for `decode_page`."""
         return self._rows.encode_page(name)
@@ -139,13 +155,14 @@ class PageCache:
             return self._rows.read_values(*locations)
 
     def load_pages(self, names: Iterable[bytes]) -> Steps[None]:
-        missing_names = list(set(names).difference(self.pages))
+        missing_names = sorted(set(names).difference(self.pages))
         for index in range(0, len(missing_names), LOAD_PAGE_COUNT):
             chunk = missing_names[index : index + LOAD_PAGE_COUNT]
-            stored_pages = (yield from load_log_rows(LogKeys(page_names=chunk))).pages
+            stored_names = [name for name in chunk if not self.tree.is_absent(name, self.head)]
+            stored_pages = (yield from self.tree.load_pages(stored_names)) if stored_names else {}
             for name in chunk:
                 sequence, payload = stored_pages.get(name, (0, b""))
-                self._rows.load_page(name, decompress_page(payload))
+                self._rows.load_page(name, decompress_payload(payload))
                 self.pages[name] = _Page(sequence)
                 self._max_stored_sequence = max(self._max_stored_sequence, sequence)
                 self._mark_clean(name)
@@ -158,7 +175,9 @@ class PageCache:
                 self.discard_pages()  # They may be older than the first batch that the log still needs.
                 has_started_over = True
                 batches = (yield from load_log_rows(LogKeys(first_sequence=head.sequence))).batches
-                first_sequence = _read_batch(*batches[-1])[0].first_sequence if batches else head.sequence
+                last_batch = _read_batch(*batches[-1])[0] if batches else Batch(first_sequence=head.sequence)
+                first_sequence = last_batch.first_sequence
+                self.tree.first_listed_sequence = last_batch.first_listed_sequence
             else:
                 first_sequence = self.head.sequence + 1
             rows = yield from load_log_rows(LogKeys(first_sequence=first_sequence))
@@ -169,10 +188,11 @@ class PageCache:
                 if has_started_over:
                     raise StorageUnavailableError(f"the ledger's log is incomplete after {first_sequence=}")
 
-    def prepare_batch(self, batch: Batch) -> PreparedBatch:
+    def prepare_batch(self, batch: Batch) -> Steps[PreparedBatch]:
         """Complete `batch`, and return what to store. The pages that it changes must be loaded."""
         sequence, credit = self.head.sequence + 1, self._flush_credit
         batch.previous_digest, batch.first_sequence = self.head.digest, sequence
+        batch.first_listed_sequence = self.tree.first_listed_sequence or sequence
         pages = [(name, sequence, b"") for name in batch.cleared_names]
         for name, page in self._dirty_pages.items():
             if credit <= 0 or self._log_bytes - page.dirty_position < MIN_LOG_BYTES:
@@ -181,16 +201,19 @@ class PageCache:
             if name not in batch.cleared_names:
                 content = self._rows.encode_page(name)
                 credit -= len(content) + PAGE_COST_BYTES
-                pages.append((name, self.head.sequence, _compress(content)))
+                pages.append((name, self.head.sequence, compress_payload(content)))
                 batch.flushed_names.append(name)
-        payload = _compress(batch_content := _encode(batch))
+        tree_changes = yield from self.tree.prepare_changes(self.head, pages)
+        payload = compress_payload(batch_content := _encode(batch))
         row = sequence, hashlib.sha256(payload).digest(), payload
-        changes = LogChanges(row, pages, batch.first_sequence - SPARE_BATCH_COUNT)
-        return PreparedBatch(batch, changes, len(batch_content), credit)
+        first_kept_sequence = batch.first_sequence - SPARE_BATCH_COUNT
+        changes = LogChanges(row, pages + tree_changes.pages, tree_changes.deleted_names, first_kept_sequence)
+        return PreparedBatch(batch, changes, tree_changes, len(batch_content), credit)
 
     def commit_batch(self, prepared: PreparedBatch) -> None:
         self._new_page_count = 0
         self._apply_batch(LogHead(*prepared.changes.batch[:2]), prepared.batch, prepared.byte_count)
+        self.tree.commit_changes(self.head, prepared.tree_changes)
         credit = FLUSH_RATIO * (prepared.byte_count + BATCH_COST_BYTES) + self._new_page_count * PAGE_COST_BYTES
         self._flush_credit = min(prepared.flush_credit, 0) + credit
 
@@ -240,6 +263,7 @@ class PageCache:
                 columns = [list(compress(column, selectors)) for column in columns]
             self._rows.write_rows(*columns, is_append=is_append)
         self.head = head
+        self.tree.first_listed_sequence = self.tree.first_listed_sequence or batch.first_listed_sequence
         self._log_bytes += byte_count + BATCH_COST_BYTES
 
     def _record_old_values(self, undo_log: UndoLog, puts: RowChanges, sequence: int) -> None:
@@ -280,16 +304,6 @@ class PageCache:
             undo_log.is_complete = False
 
 
-def load_log_rows(keys: LogKeys) -> Steps[LogRows]:
-    rows = (yield StateKeys(log=keys)).log
-    assert rows is not None
-    return rows
-
-
-def decompress_page(payload: bytes) -> bytes:
-    return payload and _decompress_payload(payload)
-
-
 def decode_page(content: bytes | bytearray) -> Rows:
     return _decode_rows(content) if content else {}
 
@@ -298,11 +312,4 @@ def _read_batch(sequence: int, digest: bytes, payload: bytes) -> tuple[Batch, in
     """Also return its length before compression."""
     if hashlib.sha256(payload).digest() != digest:
         raise StorageUnavailableError(f"both copies of the batch with {sequence=} are damaged; restore a backup")
-    return _decode_batch(content := _decompress_payload(payload)), len(content)
-
-
-def _decompress_payload(payload: bytes) -> bytes:
-    try:
-        return _decompress(payload)
-    except zstandard.ZstdError as error:
-        raise StorageUnavailableError(f"both copies of a page are damaged; restore a backup: {error}") from error
+    return _decode_batch(content := decompress_payload(payload)), len(content)

@@ -16,12 +16,11 @@ from nobleflow.ledger.log.cache import (
     Rows,
     UndoLog,
     decode_page,
-    decompress_page,
-    load_log_rows,
 )
 from nobleflow.ledger.log.imports import IMPORT_SELECTIONS, import_rows
+from nobleflow.ledger.log.page_tree import PageTree, decompress_payload, load_log_rows
 from nobleflow.ledger.log.transaction import LogTransaction, select_table_keys
-from nobleflow.ledger.state import LedgerState, LogHead, LogKeys, ReceiptRecord, StateKeys, Steps
+from nobleflow.ledger.state import LedgerState, LogHead, LogKeys, LogRows, ReceiptRecord, StateKeys, Steps
 from nobleflow.ledger.storage.interface import (
     ALL_SHARDS,
     SELECT_LOG_HEAD,
@@ -33,6 +32,7 @@ from nobleflow.ledger.storage.interface import (
     StorageUnavailableError,
     TableStorage,
     build_filtered_query,
+    run_steps,
 )
 
 LOG_CLUSTER_VERSION = 2
@@ -56,7 +56,7 @@ class LogStorage:
         """Held while receipts are deleted, and by a scan that this would interrupt."""
         self._starts_log = starts_log
         self._follow_discard_count: int | None = None
-        self._cache = PageCache()
+        self._cache = PageCache(self.damage)
         self._lock = asyncio.Lock()
         self._import_cursors: dict[str, str] | None = None
         """As of the last commit since `open`."""
@@ -158,6 +158,8 @@ class LogStorage:
 
     async def list_page_names(self, low: bytes, high: bytes) -> list[bytes]:
         names = set(self._cache.list_dirty_names(low, high))  # First, because the next batch may store them.
+        names.update(await self._read_tree(lambda tree: tree.list_names(low, high)))
+        # The table adds the empty ones, and those from before the tree.
         while rows := await self._read_rows("SELECT name FROM pages WHERE true", low, {"name <": high}):
             names.update(row[0] for row in rows)
             low = rows[-1][0]
@@ -171,10 +173,9 @@ class LogStorage:
         while chunk := list(islice(remaining_names, SCAN_PAGE_COUNT)):
             cached_pages = {name: page for name in chunk if (page := self._cache.pages.get(name))}
             pages = {name: (page.stored_sequence, self._cache.encode_page(name)) for name, page in cached_pages.items()}
-            if missing_names := tuple(name for name in chunk if name not in pages):
-                selection = "SELECT name, sequence, payload FROM pages WHERE true"
-                (rows,) = await self.read_snapshot(build_filtered_query(selection, {"name IN": missing_names}, "name"))
-                pages |= {name: (sequence, decompress_page(payload)) for name, sequence, payload in rows}
+            if missing_names := [name for name in chunk if name not in pages]:
+                rows = await self._read_tree(partial(PageTree.load_pages, names=missing_names))
+                pages |= {name: (sequence, decompress_payload(payload)) for name, (sequence, payload) in rows.items()}
             for name in chunk:
                 sequence, content = pages.get(name, (0, b""))
                 if undo_log and sequence > self._cache.head.sequence:
@@ -240,6 +241,18 @@ class LogStorage:
         query = build_filtered_query(selection, {f"{key} >": after, **(filters or {})}, key, SCAN_ROW_COUNT)
         return (await self.read_snapshot(query))[0]
 
+    async def _read_tree(self, steps: Callable[[PageTree], Steps[OutcomeT]]) -> OutcomeT:
+        async def load_state(keys: StateKeys) -> LedgerState:
+            assert keys.log is not None
+            selection = "SELECT name, sequence, payload FROM pages WHERE true"
+            query = build_filtered_query(selection, {"name IN": tuple(keys.log.page_names)}, "name")
+            head_rows, rows = await self.read_snapshot(Query(SELECT_LOG_HEAD), query)
+            await self.yield_to_writer()
+            head = LogHead(*head_rows[0]) if head_rows else LogHead()
+            return LedgerState(log=LogRows(head, {name: (sequence, payload) for name, sequence, payload in rows}))
+
+        return await run_steps(steps(PageTree(self.damage, self._cache.tree.first_listed_sequence)), load_state)
+
     async def _start_log(self) -> None:
         if self._starts_log and not self.tables.has_log and self.cluster_version >= LOG_CLUSTER_VERSION:
             await self.tables.start_log()
@@ -263,7 +276,7 @@ class LogStorage:
     async def _commit_steps(self, keys: StateKeys, steps: Callable[[LogTransaction], Steps[OutcomeT]]) -> OutcomeT:
         cache = self._cache
 
-        def run_steps(state: LedgerState) -> Steps[tuple[OutcomeT, layout.Switch, PreparedBatch | None]]:
+        def build_batch(state: LedgerState) -> Steps[tuple[OutcomeT, layout.Switch, PreparedBatch | None]]:
             assert state.log is not None
             if (last_sequence := state.fences.get(HEAD_SUBJECT, 0)) > state.log.head.sequence:
                 raise StorageUnavailableError(f"both copies of the log end before {last_sequence=}; restore a backup")
@@ -276,12 +289,12 @@ class LogStorage:
             outcome = yield from steps(transaction)
             if (batch := transaction.batch) == Batch():
                 return outcome, switch, None
-            prepared = cache.prepare_batch(batch)
+            prepared = yield from cache.prepare_batch(batch)
             state.changes.log, state.changes.fences[HEAD_SUBJECT] = prepared.changes, prepared.changes.batch[0]
             return outcome, switch, prepared
 
         table_keys = replace(select_table_keys(keys), fence_subjects={HEAD_SUBJECT, *keys.fence_subjects})
-        outcome, switch, prepared = await self.tables.commit_steps(table_keys, run_steps)
+        outcome, switch, prepared = await self.tables.commit_steps(table_keys, build_batch)
         self._import_cursors = switch.import_cursors
         if prepared:
             cache.commit_batch(prepared)

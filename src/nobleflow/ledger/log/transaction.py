@@ -11,7 +11,7 @@ from itertools import chain, compress, filterfalse
 from operator import attrgetter
 
 from nobleflow.ledger.log import layout
-from nobleflow.ledger.log.cache import Batch, PageCache, decode_page, load_log_rows
+from nobleflow.ledger.log.cache import Batch, PageCache, decode_page
 from nobleflow.ledger.log.layout import Earnings, Locations, Switch, decode_record, encode_row
 from nobleflow.ledger.log.usage_sums import store_usage_sums
 from nobleflow.ledger.state import KeyBinding, KeyName, LedgerState, LogKeys, ReceiptRecord, StateKeys, Steps, Wallet
@@ -143,9 +143,7 @@ class LogTransaction:
         receipts = self.state.receipts = dict(pairs)
         if keys.segment_ids:
             ranges = list(map(layout.get_segment_page_range, keys.segment_ids))
-            names = (yield from load_log_rows(LogKeys(name_ranges=ranges))).names
-            names += self._cache.list_dirty_names(min(ranges)[0], max(ranges)[1])
-            records = yield from self.read_records({name for name in names if any(a <= name < b for a, b in ranges)})
+            records = yield from self.read_records((yield from self._cache.list_names(ranges)))
             receipts |= {record.receipt: record for record in records if record.state == "reserved"}
         if times := self.switch.partition_times:
             table_receipts, segment_ids = (

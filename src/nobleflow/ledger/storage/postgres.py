@@ -346,7 +346,7 @@ async def _store_changes(
             receipts = [*changes.new_receipts, *(record.receipt for record in changes.settled_receipts)]
             raise DamageError(f"the database is damaged: {error}", set(map(get_table_name, receipts))) from error
         if (error.sqlstate, error.table_name) == (MISMATCH_SQLSTATE, "pages") and changes.log:
-            suspects = format_page_suspects(name for name, _, _ in changes.log.pages)
+            suspects = format_page_suspects([*(row[0] for row in changes.log.pages), *changes.log.deleted_page_names])
             raise DamageError(f"the database is damaged: {error}", suspects) from error
         raise
     return True

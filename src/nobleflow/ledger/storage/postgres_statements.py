@@ -294,6 +294,8 @@ def build_store_query(snapshot: Snapshot, shards: Sequence[int], writer_index: i
     if changes.log:
         add_insertion("batches", [changes.log.batch])
         add_insertion("pages", changes.log.pages, UPDATE_PAGE)
+        if names := changes.log.deleted_page_names:
+            insertions.append(f"DELETE FROM pages WHERE name = ANY({parameters.add_value(names, 'bytea[]')})")
         insertions.append(DELETE_BATCHES.format(parameters.add_value(changes.log.first_kept_sequence, "int8")))
     if changes.transfers:
         transfers = parameters.add_rows(changes.transfers, ("text", "text", "text", "int8"))

@@ -361,4 +361,5 @@ def _store_changes(transaction: MirroredTransaction, state: LedgerState) -> None
     if changes.log:
         insert_rows("batches", [changes.log.batch])
         insert_rows("pages", changes.log.pages, UPDATE_PAGE)
+        transaction.write_rows("DELETE FROM pages WHERE name = ?", list(zip(changes.log.deleted_page_names)))
         transaction.write_rows(DELETE_BATCHES.format("?"), [(changes.log.first_kept_sequence,)])
