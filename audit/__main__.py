@@ -9,8 +9,7 @@ from pathlib import Path
 from audit.load import LoadOptions, run_load
 from audit.local import run_in_namespaces, run_local_cluster
 from audit.mutated_records import check_mutated_records
-from audit.records import read_records
-from audit.report import check_records, print_report
+from audit.report import check_directories
 from audit.scenarios.runner import run_scenario, run_scenarios
 from audit.tokens import export_models
 
@@ -38,6 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--changes", action="store_true", help="models, wall clocks, disks and members change too")
     local.add_argument("--procedures", action="store_true", help="follow the runbooks instead of injecting faults")
     local.add_argument("--tls", action="store_true", help="on every connection")
+    local.add_argument("--applications", action="store_true", help="add SDKs behind HAProxy, tools, prices and limits")
+    local.add_argument("--upgrade", action="store_true", help="begin on release 0.5.0, and upgrade before the faults")
     local.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
     load.add_argument("--host-index", type=int, choices=range(32), metavar="0..31", default=0)
     load.add_argument("--router-urls", type=split_list, required=True, help="http://HOST:PORT,...")
@@ -45,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--ledger-addresses", required=True, help="HOST:PORT,...")
     load.add_argument("--secrets-file", type=Path, required=True)
     load.add_argument("--resume-window-seconds", type=float, default=30, help="the routers' setting")
+    load.add_argument("--proxy-url", help=argparse.SUPPRESS)  # Runs the applications instead.
     load.add_argument("--record-only", action="store_true")
     for name, description in [
         ("check", "check the records of all hosts together"),
@@ -58,7 +60,12 @@ def parse_arguments() -> argparse.Namespace:
     scenarios.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
     models = commands.add_parser("models", help="write the vocabulary, and print the routers' `models` setting")
     models.add_argument("vocabulary_file", type=Path)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "local" and options.applications and not (options.tls and options.routers == 3):
+        parser.error("--applications needs --tls and --routers 3, as deploy/haproxy.cfg does")
+    if options.command == "local" and options.upgrade and options.ledger != "postgres":
+        parser.error("--upgrade needs --ledger postgres")
+    return options
 
 
 def run_main() -> int:
@@ -78,12 +85,15 @@ def run_main() -> int:
         asyncio.run(run_local_cluster(options))
     if options.command == "load":
         values = {field.name: getattr(options, field.name) for field in dataclasses.fields(LoadOptions)}
+        if options.proxy_url:
+            from audit.applications.load import run_application_load  # The SDK takes a second to import.
+
+            asyncio.run(run_application_load(LoadOptions(**values), options.proxy_url))
+            return 0
         asyncio.run(run_load(LoadOptions(**values)))
         if options.record_only:
             return 0
-    hosts, faults = read_records(options.directories if options.command == "check" else [options.output_directory])
-    verdict = check_records(hosts, faults)
-    print_report(hosts, faults, verdict)
+    verdict = check_directories(options.directories if options.command == "check" else [options.output_directory])
     return 1 if verdict.violations else 0
 
 

@@ -16,7 +16,7 @@ class ChangeInjector(FaultInjector):
         random, routers = self.random, self.cluster.routers
         steps = super().plan_episode()
         for step in steps:
-            if step.kind in RESTART_KINDS and step.node in routers:
+            if step.kind in RESTART_KINDS and "--models" in step.node.command:
                 step.node.set_option("--models", random.choice(self.cluster.model_settings))
         for node in random.sample(routers, 2):
             if all(step.node is not node for step in steps):

@@ -79,6 +79,13 @@ class RouterApi:
         except NETWORK_ERRORS:
             return 0, {}
 
+    async def fetch_until_answered(self, path: str, token: str, **options: object) -> JsonObject:
+        """Repeat a request that is safe to repeat, for up to 150 s, and return its body."""
+        async with asyncio.timeout(150):
+            while (result := await self.fetch_json(path, token, **options))[0] in (0, 429, 503):
+                await asyncio.sleep(0.3)
+        return result[1]
+
     async def read_events(
         self,
         reading: Reading,

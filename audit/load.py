@@ -118,7 +118,7 @@ class Load:
         self.record.responses_wallet_id = wallet_id
         while (answer := await self.api.fetch_json("/v1/models", self.api_keys[wallet_id]))[0] in (0, 503):
             await asyncio.sleep(0.2)
-        self.record.prices = {model["id"]: model["price"] for model in answer[1]["data"]}
+        self.record.prices = {model["id"]: model.get("price", {}) for model in answer[1]["data"]}
 
     async def create_worker(self, worker_index: int) -> None:
         random = self.create_random()
@@ -232,7 +232,8 @@ class Load:
 
         async def read_pending_streams() -> None:
             for receipt, wallet_id in pending:
-                record.final_streams[receipt] = await self.read_final_stream(receipt, wallet_id, deadline)
+                tokens = self.api_keys[wallet_id], self.admin_token
+                record.final_streams[receipt] = await read_final_stream(self.api, receipt, *tokens, deadline)
 
         async def read_earnings(worker: WorkerRecord) -> None:
             worker.earnings = (await self.ledger.run("volunteer", "earnings", worker.worker_id))["earnings"]
@@ -243,20 +244,22 @@ class Load:
             record.usage[wallet.wallet_id] = (await self.ledger.run("usage", "--wallet-id", wallet.wallet_id))["total"]
         record.ledger_audit = await self.ledger.run("ledger", "audit", allowed_codes=(0, 4))
 
-    async def read_final_stream(self, receipt: str, wallet_id: str, deadline: float) -> FinalStream:
-        headers = {"Authorization": f"Bearer {self.api_keys[wallet_id]}"}
-        while True:
-            reading = Reading("final", self.api.choose_router(), 0, time.time())
-            await self.api.read_events(
-                reading,
-                f"/v1/streams/{receipt}",
-                headers,
-                should_disconnect=lambda current, _: time.time() - current.start_time > 10,
-            )
-            status, details = await self.api.fetch_json(f"/admin/streams/{receipt}", self.admin_token)
-            if (reading.end and status == 200) or reading.status in (404, 410) or time.time() > deadline:
-                return FinalStream(reading, details if status == 200 else None)
-            await asyncio.sleep(0.5)
+
+async def read_final_stream(
+    api: RouterApi, receipt: str, api_key: str, admin_token: str, deadline: float
+) -> FinalStream:
+    while True:
+        reading = Reading("final", api.choose_router(), 0, time.time())
+        await api.read_events(
+            reading,
+            f"/v1/streams/{receipt}",
+            {"Authorization": f"Bearer {api_key}"},
+            should_disconnect=lambda current, _: time.time() - current.start_time > 10,
+        )
+        status, details = await api.fetch_json(f"/admin/streams/{receipt}", admin_token)
+        if (reading.end and status == 200) or reading.status in (404, 410) or time.time() > deadline:
+            return FinalStream(reading, details if status == 200 else None)
+        await asyncio.sleep(0.5)
 
 
 async def run_load(options: LoadOptions) -> None:

@@ -9,11 +9,16 @@ import subprocess
 import sys
 import time
 
+from audit.applications.models import PRICE_LISTS
 from audit.changes import ChangeInjector
 from audit.cluster import REPOSITORY, RESUME_WINDOW_SECONDS, Cluster
+from audit.commands import NOBLEFLOW, run_command
+from audit.configuration import ConfigurationFile
 from audit.faults import FaultInjector
 from audit.procedures import ProcedureRunner
+from audit.proxy import PROXY_URL, start_proxy
 from audit.records import write_record
+from audit.upgrade import WEIGHT_OPTIONS, Releases, UpgradeRunner
 
 DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
 CHILD_EXIT_PATTERN = re.compile(r'^.*"(?:router process|ledger service|postgres|etcd|Patroni) exited.*', re.MULTILINE)
@@ -42,7 +47,9 @@ def run_in_namespaces(options: argparse.Namespace) -> int:
     return subprocess.run(build_isolated_command(sys.argv[1:]), env=environment, check=False).returncode
 
 
-async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: int) -> asyncio.subprocess.Process:
+async def start_load(
+    cluster: Cluster, options: argparse.Namespace, host_index: int, *extra_arguments: str
+) -> asyncio.subprocess.Process:
     arguments = [
         *("load", "--record-only", "--host-index", host_index, "--seed", options.seed, "--duration", options.duration),
         *("--router-urls", ",".join(cluster.router_urls)),
@@ -50,6 +57,7 @@ async def start_load(cluster: Cluster, options: argparse.Namespace, host_index: 
         *("--ledger-addresses", cluster.ledger_addresses, "--secrets-file", cluster.secrets_file),
         *("--output-directory", options.output_directory, "--resume-window-seconds", RESUME_WINDOW_SECONDS),
         *("--client-count", options.client_count, "--final-read-delay-seconds", options.final_read_delay_seconds),
+        *extra_arguments,
     ]
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-m", "audit", *map(str, arguments), stdout=asyncio.subprocess.PIPE
@@ -66,25 +74,49 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
         options.processes,
         options.ledger,
         has_tls=options.tls,
-        has_prices=True,
+        has_prices=not options.upgrade,
     )
     if options.changes:
         for node in cluster.nodes:
             node.set_clock_offset(0)
+    if options.applications:
+        configuration = ConfigurationFile(cluster, options.output_directory)
+        configuration.write_prices({} if options.upgrade else PRICE_LISTS[0])
+    await run_command(*NOBLEFLOW, "compile")
+    if options.upgrade:
+        releases = Releases(options.output_directory, cluster.nodes)
+    elif options.applications:
+        for node in cluster.routers:
+            node.command += WEIGHT_OPTIONS
     await cluster.start()
     await cluster.wait_for_recovery(cluster.nodes)
     loads = await asyncio.gather(*(start_load(cluster, options, index) for index in range(options.load_processes)))
+    end_time, native_loads = time.time() + options.duration, list(loads)
+    if options.applications:
+        await start_proxy(cluster, options.output_directory)
+        loads.append(await start_load(cluster, options, 0, "--proxy-url", PROXY_URL))
 
     def crash_workers() -> None:
-        for load in loads:
+        for load in native_loads:
             load.send_signal(signal.SIGUSR1)
 
     injector_type = ProcedureRunner if options.procedures else ChangeInjector if options.changes else FaultInjector
     injector = injector_type(cluster, options.seed, crash_workers)
     failures = injector.record.failures
     try:
+        if options.upgrade:
+            runner = UpgradeRunner(cluster, options.seed, crash_workers)
+            runner.record, injector.record.is_upgrade = injector.record, True
+            await runner.upgrade_cluster(releases)
+        if options.applications:
+            price_changes = asyncio.create_task(configuration.change_prices(injector.record))
+            await asyncio.sleep(3 if options.upgrade else 0)  # The routers apply the file within about 2 s.
+            loads[-1].send_signal(signal.SIGUSR2)
         if not options.no_node_faults:
-            await injector.inject_faults(time.time() + options.duration)
+            await injector.inject_faults(end_time)
+        if options.applications:
+            await asyncio.sleep(end_time - time.time())
+            price_changes.cancel()
         await cluster.wait_for_recovery(cluster.nodes)
     except TimeoutError as error:
         print(error, flush=True)

@@ -173,17 +173,21 @@ class FaultRecord(Struct):
     faults: list[Fault] = []
     failures: list[str] = []
     ledger_node_count: int = 1
+    price_changes: list[tuple[float, dict[str, JsonObject]]] = []  # When each list was written to the routers' file.
+    is_upgrade: bool = False
+    upgrade_time: float = 0  # When the upgrade was complete.
 
 
 def write_record(path: Path, record: Struct) -> None:
     path.write_bytes(gzip.compress(msgspec.msgpack.encode(record), compresslevel=1))
 
 
+def read_files(directories: list[Path], pattern: str, record_type: type) -> list[Any]:
+    paths = sorted(path for directory in directories for path in directory.rglob(pattern))
+    return [msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=record_type) for path in paths]
+
+
 def read_records(directories: list[Path]) -> tuple[list[HostRecord], FaultRecord | None]:
     """Read every record below `directories`. The fault record exists only if this package injected the faults."""
-
-    def read_all(pattern: str, record_type: type) -> list[Any]:
-        paths = sorted(path for directory in directories for path in directory.rglob(pattern))
-        return [msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=record_type) for path in paths]
-
-    return read_all("host-*.msgpack.gz", HostRecord), next(iter(read_all("faults.msgpack.gz", FaultRecord)), None)
+    faults = read_files(directories, "faults.msgpack.gz", FaultRecord)
+    return read_files(directories, "host-*.msgpack.gz", HostRecord), next(iter(faults), None)

@@ -4,6 +4,7 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from audit.applications.models import PRICE_LISTS
 from audit.records import (
     CHANGING_MODEL,
     MODEL_FINGERPRINT,
@@ -231,8 +232,9 @@ class SafetyChecker:
 
     def check_prices(self, host: HostRecord) -> None:
         """The expected amounts use the prices that a router listed, so those must be the configured ones."""
-        for model in host.prices.keys() | PRICES.keys():
-            price, expected = (DEFAULT_PRICE | prices.get(model, {}) for prices in (host.prices, PRICES))
+        configured = {} if self.faults and self.faults.is_upgrade else PRICES
+        for model in (host.prices.keys() | PRICES.keys()) - PRICE_LISTS[0].keys():
+            price, expected = (DEFAULT_PRICE | prices.get(model, {}) for prices in (host.prices, configured))
             self.require("charge", expected.items() <= price.items(), model, price=price, expected=expected)
 
     def check_settlement(self, host: HostRecord, receipt: str, final: FinalStream, row: JsonObject | None) -> None:

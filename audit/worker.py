@@ -69,8 +69,11 @@ class Job:
             self.prefix_checksum = self.checksum = extend_checksum(0, self.prompt + prefix)
             self.is_prefill_reported = self.is_finish_sent = False
 
+    def is_complete(self) -> bool:
+        return len(self.token_ids) >= min(self.max_tokens, get_answer_length(self.prompt))
+
     def get_finish_reason(self) -> str | None:
-        if not self.is_decoding or len(self.token_ids) < min(self.max_tokens, get_answer_length(self.prompt)):
+        if not self.is_decoding or not self.is_complete():
             return None
         return "length" if len(self.token_ids) >= self.max_tokens else "stop"
 
@@ -104,6 +107,7 @@ class Worker:
     ssl_context: ssl.SSLContext | bool = True
     declared_speeds = (20000.0, 1 / STEP_SECONDS)
     step_microseconds = int(STEP_SECONDS * 1e6)
+    hello_options: tuple[object, ...] = ()
 
     def __init__(self, record: WorkerRecord, credential: str, worker_urls: list[str], random: Random) -> None:
         self.record = record
@@ -179,7 +183,7 @@ class Worker:
         self.is_hello_sent = True
         capabilities = [self.record.model, self.record.fingerprint, self.slot_count, *self.declared_speeds, 512]
         hello = ["hello", 2, *capabilities, self.connection_number, self.describe_jobs(), self.standby_slot_count]
-        connection.send_frame(hello)
+        connection.send_frame([*hello, *self.hello_options])
         is_welcomed = asyncio.get_running_loop().create_future()
         self.tasks.create_task(connection.write_frames())
         self.tasks.create_task(self.read_frames(connection, is_welcomed))
@@ -232,11 +236,11 @@ class Worker:
         match frame:
             case ["ping", sequence, *_]:
                 self.ping = (sequence, time.time())
-            case ["prepare", receipt, request, max_tokens, prefix, _, is_standby, *_]:
+            case ["prepare", receipt, _, _, prefix, _, is_standby, *_]:
                 self.jobs.pop(receipt, None)
                 if self.can_accept_job(is_standby=is_standby):
                     handle = min(set(range(HANDLE_COUNT)) - {job.handle for job in self.jobs.values()})
-                    job = self.jobs[receipt] = Job(handle, tokenize_prompt(request), max_tokens, is_standby)
+                    job = self.jobs[receipt] = self.create_job(handle, frame)
                     job.set_prefix(0, prefix)
                     connection.send_frame(["accepted", receipt, handle, self.count_prompt_tokens(job)])
                 else:
@@ -256,6 +260,10 @@ class Worker:
             case ["claim_result", receipt, status, amount, epoch, *_] if status != "pending":
                 self.claim_times.pop(receipt, None)
                 self.record.claims.append(Claim(receipt, self.record.worker_id, epoch, status, amount))
+
+    def create_job(self, handle: int, prepare: Frame) -> Job:
+        _, _, request, max_tokens, _, _, is_standby, *_ = prepare
+        return Job(handle, tokenize_prompt(request), max_tokens, is_standby)
 
     def can_accept_job(self, *, is_standby: bool = False) -> bool:
         unfinished_jobs = [job for job in self.jobs.values() if not job.is_finished()]
@@ -307,9 +315,12 @@ class Worker:
 
     def generate_token(self, job: Job) -> None:
         if job.is_decoding and job.get_finish_reason() is None:
-            job.token_ids.append(build_token_id(job.checksum, self.author_index))
+            job.token_ids.append(self.choose_token_id(job))
             job.checksum = extend_checksum(job.checksum, job.token_ids[-1:])
             job.token_times.append(time.time())
+
+    def choose_token_id(self, job: Job) -> int:
+        return build_token_id(job.checksum, self.author_index)
 
     def take_runs(self, receipt: str, job: Job) -> list[Item]:
         if not job.is_decoding or job.send_offset is None or job.is_finish_sent:
