@@ -8,7 +8,8 @@ from pathlib import Path
 
 from audit.load import LoadOptions, run_load
 from audit.local import run_in_namespaces, run_local_cluster
-from audit.mutated_records import check_mutated_records
+from audit.mutated_records import check_mutated_applications, check_mutated_records
+from audit.release import check_release
 from audit.report import check_directories
 from audit.scenarios.runner import run_scenario, run_scenarios
 from audit.tokens import export_models
@@ -28,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--output-directory", type=Path, required=True)
         command.add_argument("--client-count", type=int, default=80, help="concurrent users of one load process")
         command.add_argument("--final-read-delay-seconds", type=float, default=0, help="tests the retention")
+        command.add_argument("--record-only", action="store_true", help="do not check the record")
     local.add_argument("--commit", default="HEAD", help="empty for the importable package, as without a repository")
     local.add_argument("--ledger", choices=["sqlite", "postgres"], default="postgres")
     local.add_argument("--routers", type=int, default=3)
@@ -47,12 +49,15 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--secrets-file", type=Path, required=True)
     load.add_argument("--resume-window-seconds", type=float, default=30, help="the routers' setting")
     load.add_argument("--proxy-url", help=argparse.SUPPRESS)  # Runs the applications instead.
-    load.add_argument("--record-only", action="store_true")
-    for name, description in [
-        ("check", "check the records of all hosts together"),
-        ("mutate", "show that each check fails on a mutated copy of a passing record"),
-    ]:
-        commands.add_parser(name, help=description).add_argument("directories", type=Path, nargs="+")
+    check = commands.add_parser("check", help="check the records of all hosts together")
+    mutate = commands.add_parser("mutate", help="show that each check fails on a mutated copy of a passing record")
+    for command in (check, mutate):
+        command.add_argument("directories", type=Path, nargs="+")
+    mutate.add_argument("--applications", action="store_true", help="mutate the record of the applications instead")
+    release = commands.add_parser("release", help="run all features, faults and an upgrade, and judge each promise")
+    release.add_argument("--seed", type=int, required=True)
+    release.add_argument("--commit", default="HEAD")
+    release.add_argument("--output-directory", type=Path, required=True)
     scenarios = commands.add_parser("scenarios", help="run directed checks, each on a new cluster; needs root")
     scenarios.add_argument("patterns", nargs="*", default=["*"], help="such as 'billing.*'")
     scenarios.add_argument("--output-directory", type=Path, required=True)
@@ -78,7 +83,10 @@ def run_main() -> int:
     if options.command == "scenarios":
         return 0 if run_scenarios(options.patterns, options.output_directory, options.jobs) else 1
     if options.command == "mutate":
-        return 0 if check_mutated_records(options.directories) else 1
+        check_mutations = check_mutated_applications if options.applications else check_mutated_records
+        return 0 if check_mutations(options.directories) else 1
+    if options.command == "release":
+        return 0 if check_release(options) else 1
     if options.command == "local":
         if not options.is_isolated:
             return run_in_namespaces(options)
@@ -91,8 +99,8 @@ def run_main() -> int:
             asyncio.run(run_application_load(LoadOptions(**values), options.proxy_url))
             return 0
         asyncio.run(run_load(LoadOptions(**values)))
-        if options.record_only:
-            return 0
+    if options.command != "check" and options.record_only:
+        return 0
     verdict = check_directories(options.directories if options.command == "check" else [options.output_directory])
     return 1 if verdict.violations else 0
 

@@ -3,11 +3,12 @@
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from audit.records import SCARCE_MODEL, Absence, FaultRecord, HostRecord, Request, read_records
-from audit.report import check_records
+from audit.applications.mutations import list_application_mutations
+from audit.applications.records import RECORD_FILE_NAME, ApplicationRecord
+from audit.records import SCARCE_MODEL, Absence, FaultRecord, HostRecord, Mutation, Request, read_files, read_records
+from audit.report import check_applications, check_records
+from audit.safety_checker import Verdict
 from audit.tokens import FORBIDDEN_BIT
-
-Mutation = tuple[str, object, str | int, object]  # The check, then the target, its attribute or key, and the new value.
 
 
 def find_request(host: HostRecord, predicate: Callable[[Request, dict], object]) -> Request:
@@ -120,11 +121,22 @@ def swap_value(target: object, key: str | int, value: object) -> object:
 def check_mutated_records(directories: list[Path]) -> bool:
     """Return whether every mutation is detected. The record must come from `local --no-node-faults`."""
     hosts, faults = read_records(directories)
-    baseline = check_records(hosts, faults).violations
+    mutations = [*list_safety_mutations(hosts), *list_timing_mutations(hosts, faults)]
+    return check_mutations(mutations, lambda: check_records(hosts, faults))
+
+
+def check_mutated_applications(directories: list[Path]) -> bool:
+    [record], (_, faults) = read_files(directories, RECORD_FILE_NAME, ApplicationRecord), read_records(directories)
+    mutations = list(list_application_mutations(record, faults))
+    return check_mutations(mutations, lambda: check_applications(record, faults, Verdict()))
+
+
+def check_mutations(mutations: list[Mutation], run_checker: Callable[[], Verdict]) -> bool:
+    baseline = run_checker().violations
     results = []
-    for check, target, key, value in [*list_safety_mutations(hosts), *list_timing_mutations(hosts, faults)]:
+    for check, target, key, value in mutations:
         original = swap_value(target, key, value)
-        results.append(len(check_records(hosts, faults).violations[check]) > len(baseline[check]))
+        results.append(len(run_checker().violations[check]) > len(baseline[check]))
         swap_value(target, key, original)
         print(f"{'detected' if results[-1] else 'MISSED  '} {check}: changed {key} of a {type(target).__name__}")
     print(f"{sum(results)} of {len(results)} mutations detected")

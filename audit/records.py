@@ -15,6 +15,7 @@ OTHER_FINGERPRINT = "audit-2"  # The second version of CHANGING_MODEL, with anot
 
 JsonObject = dict[str, Any]
 Interval = tuple[float, float]
+Mutation = tuple[str, object, str | int, object]  # The check, then the target, its attribute or key, and the new value.
 
 PRICES: dict[str, JsonObject] = {
     SCARCE_MODEL: {"output_credits_per_token": 5, "worker_share_percent": 70},

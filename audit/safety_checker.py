@@ -127,7 +127,8 @@ class SafetyChecker:
         reserved = compute_charge(host.prices.get(request.model, {}), len(request.prompt), request.max_tokens)
         is_reserved = (row.get("wallet_id"), row.get("reserved")) == (request.wallet_id, reserved)
         is_reserved &= row.get("model", request.model) == request.model
-        is_reserved &= row.get("prompt_token_count", len(request.prompt)) == len(request.prompt)
+        is_before_log = self.faults and request.readings[0].start_time < self.faults.upgrade_time  # Its count is 0.
+        is_reserved &= row.get("prompt_token_count", 0) in (len(request.prompt), 0 if is_before_log else None)
         self.require("reservation", is_reserved, receipt, row=row, max_tokens=request.max_tokens)
         for status, response in request.receipt_responses:
             self.require("reservation", response.get("reserved") == reserved, receipt, status=status)

@@ -22,7 +22,12 @@ RELOAD_SECONDS = 4  # "Within about two seconds"
 def count_prompt_tokens(body: JsonObject) -> int:
     messages = body["messages"]
     calls = [call["function"] for message in messages for call in message.get("tool_calls", [])]
-    tool_text = json.dumps(body["tools"], separators=(",", ":")) if "tools" in body else ""
+    functions = [tool["function"] for tool in body.get("tools", [])]
+    tools = [
+        {"type": "function", "function": {"name": item["name"], "description": "", "parameters": item["parameters"]}}
+        for item in functions
+    ]
+    tool_text = json.dumps(tools, separators=(",", ":")) if tools else ""
     tool_text += "".join(call["name"] + call["arguments"] for call in calls)
     text = "".join(message["content"] for message in messages)
     return len(text.encode()) // 4 + 4 * len(messages) + len(tool_text.encode()) // 4

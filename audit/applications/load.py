@@ -9,6 +9,7 @@ import time
 from random import Random
 
 import aiohttp
+import httpx2
 import openai
 
 from audit.applications.models import SCRIPTED_FINGERPRINT, SCRIPTED_MODEL, SIMULATED_MODEL
@@ -25,6 +26,7 @@ from audit.worker import SLOT_COUNT, Worker
 
 BUDGET_STEP = 4000
 SMALL_DEPOSIT = 2500
+LOST_RESPONSE_RATIO = 0.1
 # The key's id, its wallet, its number of users, and its limits. Only the first two exist at cluster version 1.
 KEYS = [
     ("open", "first", 14, {}),
@@ -181,11 +183,20 @@ class ApplicationLoad:
         def follow_call(call: Call) -> None:
             self.tasks.create_task(self.follow_call(call, api_key))
 
-        async with openai.AsyncOpenAI(base_url=f"{self.proxy_url}/v1", api_key=api_key) as sdk:
+        network = openai.DefaultAsyncHttpxClient(event_hooks={"response": [self.lose_response]})
+        async with openai.AsyncOpenAI(base_url=f"{self.proxy_url}/v1", api_key=api_key, http_client=network) as sdk:
             users = [
                 User(self.record, key, sdk, self.api, self.create_random(), follow_call) for _ in range(user_count)
             ]
             await asyncio.gather(*map(run_user, users))
+
+    async def lose_response(self, response: httpx2.Response) -> None:
+        """Fail as the network between an SDK and the proxy can, so that the SDK retries an answer that is charged."""
+        request = response.request
+        can_retry = request.method == "POST" and int(request.headers["X-Stainless-Retry-Count"]) < 2
+        if can_retry and response.status_code == 200 and self.random.random() < LOST_RESPONSE_RATIO:
+            await asyncio.sleep(self.random.choice([0, 0.5, 1.5]))
+            raise httpx2.ReadError("the response was lost", request=request)
 
     async def follow_call(self, call: Call, api_key: str) -> None:
         """Record the first settlement that a router shows, and the answer as another API shows it."""
