@@ -312,12 +312,14 @@ class SafetyChecker:
             expected = paid_amounts[worker_id]
             self.require("earnings", worker.earnings == expected, worker_id, actual=worker.earnings, expected=expected)
             own_epochs = {assignment.receipt: assignment.epoch for assignment in worker.assignments}
+            # A worker that continued its own stream is told the total for each of its epochs.
+            held_epochs = {(assignment.receipt, assignment.epoch) for assignment in worker.assignments}
             for claim in worker.claims:
                 row = host.ledger_receipts.get(claim.receipt, {})
                 amount = row["paid_amount"] if row.get("paid_worker_id") == worker_id else 0
                 own_epoch = own_epochs.get(claim.receipt)
                 if claim.status == "paid":
-                    is_true = claim.amount == amount and claim.epoch == own_epoch
+                    is_true = claim.amount == amount and (claim.receipt, claim.epoch) in held_epochs
                 elif claim.status == "expired":
                     is_true = claim.receipt in self.deleted_receipts
                 else:
