@@ -68,9 +68,16 @@ Two more of the simulator's seeds were the wait for an unreliable ledger, which 
 |---|---|
 | Sums by hour, wallet, key, user and model, updated by each settlement | With many wallets there are almost as many rows as receipts. Each settlement would pay for one more page, and the log would grow. |
 | The same sums, made when an hour is deleted | They would outlast the retention, and so grow without bound. |
-| **Add up the receipts** | Chosen. A settlement does nothing for it, and it cannot disagree with the audit. It reaches back only as far as the retention. |
+| **Add up the receipts** | Chosen for reports by wallet, key or user. A settlement does nothing for it, and it cannot disagree with the audit. It reaches back only as far as the retention. |
+| Sums by hour and model | `--hours 24` starts within an hour, whose 14 million receipts at the peak would still have to be read. |
+| Sums by second and model | Every period would be exact without a receipt, but a batch's settlements were accepted in about 50 different seconds, and would change as many rows. |
+| **Sums by minute and model** | Chosen for reports of all wallets. A batch changes a few rows, in the same commit as the receipts and the refunds. |
 
-The cost is speed on a large ledger. At the peak, one hour has 14 million receipts, so a report without a wallet would take minutes for each hour. Sums by hour and model alone would be small, and are the next step.
+At first there were no sums, so a report of a day without a wallet would have read 345 million receipts at the peak. The sums are in one page for each partition, and are deleted with it. They do not cover the receipts from before
+the switch to the log, so the hours up to that switch are still read. A report by wallet, key or user of *all* wallets has no such shortcut. The sums say how many receipts it would read, so a hopeless one is refused at once, and the default grouping becomes `hour,model`.
+
+On SQLite, with 144,000 receipts of two models in all 1,440 minutes of a day, which makes as many sums as the peak does, three alternating reports by hour and model took 1.02, 1.05 and 1.01 s from the receipts, and 0.028, 0.024 and 0.028 s from the sums.
+The totals were equal. Updating the sums took 2.9 µs for each settlement in batches of 100, which was 2.6% of the ledger's 112 µs for a request.
 
 ## Results
 All runs were on three cores of a shared machine, at load averages of 19 to 50.
