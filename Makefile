@@ -24,7 +24,8 @@ dev: .venv/installed
 # No test of these directories starts a cluster's processes, so each core runs one.
 # The short unit tests come last, and fill the time in which the longest simulations end.
 check: lint
-	$(BIN)/pytest -m "not real_time" --numprocesses auto --dist load --maxschedchunk 1 tests/simulation tests/unit
+	$(BIN)/pytest -m "not real_time and not more_seeds" --numprocesses auto --dist load --maxschedchunk 1 \
+		tests/simulation tests/unit
 
 test: test-parallel
 	$(MAKE) test-real-time

@@ -3,6 +3,7 @@
 import pytest
 
 from nobleflow.cluster.congestion import CongestionMonitor
+from tests.support.seed_sweeps import build_sweep
 from tests.support.simulation.router_scenarios import assert_recovery, congest_routers
 
 
@@ -23,12 +24,12 @@ def test_fixed_timeouts_would_keep_the_cluster_down(monkeypatch):
 
 
 @pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-@pytest.mark.parametrize("seed", range(4, 28))
+@pytest.mark.parametrize("seed", build_sweep(range(4, 28), quick_count=2))
 def test_cluster_recovers_from_a_quarter_of_its_network_capacity(seed):
     assert_recovery(*congest_routers(8, seed=seed, network_slowdown=4))
 
 
 @pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", build_sweep(range(6), quick_count=1))
 def test_cluster_recovers_from_an_eighth_of_its_network_capacity(seed):
     assert_recovery(*congest_routers(8, seed=seed, network_slowdown=8))

@@ -11,6 +11,7 @@ from nobleflow.scheduling.messages import PrepareJob
 from nobleflow.streams import service
 from nobleflow.streams.leader import stream_leader as leader
 from tests.simulation.cluster.scenario import run_scenario
+from tests.support.seed_sweeps import build_sweep
 
 SEED_COUNTS = {
     "faults": (16, 25),
@@ -29,14 +30,19 @@ SEED_COUNTS = {
 
 
 @pytest.mark.parametrize(
-    ("kind", "seeds"),
+    "scenario",
     [
-        pytest.param(kind, range(index * seed_count, (index + 1) * seed_count), id=f"{kind}-{index * seed_count}")
+        parameter
         for kind, (test_count, seed_count) in SEED_COUNTS.items()
-        for index in range(test_count)
+        for parameter in build_sweep(
+            [(kind, range(index * seed_count, (index + 1) * seed_count)) for index in range(test_count)],
+            quick_count=1,
+            format_id=lambda scenario: f"{scenario[0]}-{scenario[1].start}",
+        )
     ],
 )
-def test_promises_hold_in_random_scenarios(kind, seeds):
+def test_promises_hold_in_random_scenarios(scenario):
+    kind, seeds = scenario
     token_count = 0
     for seed in seeds:
         try:
