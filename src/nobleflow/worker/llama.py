@@ -21,7 +21,7 @@ from nobleflow.worker.job import Job
 from nobleflow.worker.llama_candidates import CandidateSampler
 from nobleflow.worker.llama_client import END_OF_ANSWER, Completion, LlamaClient, LlamaRequestError, PromptTooLongError
 from nobleflow.worker.llama_job import SlotJob
-from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key
+from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key, draws_plain_tokens
 from nobleflow.worker.llama_slots import SlotTable
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, PREDICTION_MARGIN, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
@@ -326,10 +326,10 @@ class LlamaGenerator:
         settings = self._sampler.build_settings(job.request, offset)
         complete = partial(self._slots.complete, state.slot, state.cache_scope, context, token_count)
         try:
-            if mask is None or token_count > 1:
+            if token_count > 1 or (mask is None and not draws_plain_tokens(job.request)):
                 completion = await complete(settings)
-            elif mask.allowed_count:
-                state.open_mask_count = state.open_mask_count + 1 if mask.is_open else 0
+            elif mask is None or mask.allowed_count:
+                state.open_mask_count = state.open_mask_count + 1 if mask and mask.is_open else 0
                 draw_key = build_draw_key(job.request, offset)
                 completion = await self._candidate_sampler.sample_token(complete, settings, context, mask, draw_key)
             else:  # The answer is complete.

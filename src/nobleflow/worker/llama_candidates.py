@@ -1,20 +1,21 @@
-"""Draws the token of a constrained answer in the worker, from the server's best candidates. See journal/json-output.md.
+"""Draws the token of a constrained or auditable answer in the worker, from the server's best candidates.
 
 The server applies only its penalties, and learns only a short mask. So a token costs one call, whatever the mask.
+See journal/json-output.md.
 """
 
-import hashlib
 import math
 import secrets
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from http import HTTPStatus
-from itertools import accumulate, islice
-from typing import Any
+from itertools import islice
+from typing import NamedTuple
 
 import msgspec
 
 from nobleflow.worker.grammar import TokenMask
 from nobleflow.worker.llama_client import Completion, LlamaRequestError, WeightedCompletion
+from nobleflow.worker.llama_draw import Settings, draw_token
 
 CANDIDATE_COUNT = 64
 MAX_RAISED_COUNT = 256
@@ -22,7 +23,7 @@ MAX_RAISED_COUNT = 256
 SECOND_CANDIDATE_COUNT, SECOND_RAISED_COUNT = 512, 16
 """For a second call, after a large mask has denied all candidates. The raised tokens guarantee a result."""
 
-_RAISING_BIAS = 200.0
+RAISING_BIAS = 200.0
 _SENTINEL_BIAS = 800.0
 """The server omits the candidates if its own sample is part of a character, so it is made to sample a sentinel."""
 _LISTING_TEMPERATURE = 16.0
@@ -32,43 +33,56 @@ _SENTINELS = [bytes([byte]) for byte in range(1, 9)]
 _STOP_STRING = secrets.token_hex(16)
 """It replaces the server's --reverse-prompt, after which the server would omit the candidates."""
 
-Settings = dict[str, Any]
+
+class Listing(NamedTuple):
+    """What one call asks of the server."""
+
+    penalty_names: list[str]
+    raised_ids: list[int]
+    candidate_count: int
 
 
 class CandidateSampler:
+    """The auditor repeats its listings. A mask of None allows every token."""
+
     def __init__(self, tokens: Sequence[bytes], stop_token_ids: Collection[int]) -> None:
         """A vocabulary without any of the sentinels' bytes gets its last token as the sentinel."""
-        self._stop_token_ids = frozenset(stop_token_ids)
-        self._sentinel_id = next((tokens.index(token) for token in _SENTINELS if token in tokens), len(tokens) - 1)
+        self.stop_token_ids = frozenset(stop_token_ids)
+        self.sentinel_id = next((tokens.index(token) for token in _SENTINELS if token in tokens), len(tokens) - 1)
+
+    def allows_token(self, token_id: int, settings: Settings, mask: TokenMask | None) -> bool:
+        if token_id in self.stop_token_ids:
+            return not settings["ignore_eos"] and (mask is None or mask.allows_end)
+        return mask is None or mask.allows_token(token_id)
+
+    def plan_listings(self, settings: Settings, mask: TokenMask | None) -> Iterator[Listing]:
+        """The token is drawn from the first listing that has an allowed one."""
+        penalty_names = [name for name in settings["samplers"] if name in ("penalties", "dry")]
+        if mask is None or mask.allowed_count > MAX_RAISED_COUNT:
+            yield Listing(penalty_names, [], CANDIDATE_COUNT)
+        else:
+            raised_ids = mask.list_allowed_tokens()
+            raised_ids += [token_id for token_id in self.stop_token_ids if self.allows_token(token_id, settings, mask)]
+            yield Listing(penalty_names, raised_ids, min(len(raised_ids), CANDIDATE_COUNT))
+        raised_ids = list(islice(mask.iterate_allowed_tokens(), SECOND_RAISED_COUNT)) if mask else []
+        yield Listing([], raised_ids, SECOND_CANDIDATE_COUNT)
 
     async def sample_token(
         self,
         complete: Callable[[Settings], Awaitable[Completion]],
         settings: Settings,
         context: list[int],
-        mask: TokenMask,
+        mask: TokenMask | None,
         draw_key: bytes,
     ) -> Completion:
         """`complete` samples one token after `context`. The draw depends only on `draw_key` and the logits."""
-        end_token_ids = self._stop_token_ids if mask.allows_end and not settings["ignore_eos"] else frozenset()
-        penalty_names = [name for name in settings["samplers"] if name in ("penalties", "dry")]
-
-        def plan_calls() -> Iterator[tuple[list[str], list[int], int]]:
-            raised_ids = [*mask.list_allowed_tokens(), *end_token_ids] if mask.allowed_count <= MAX_RAISED_COUNT else []
-            yield penalty_names, raised_ids, min(len(raised_ids), CANDIDATE_COUNT) or CANDIDATE_COUNT
-            yield [], list(islice(mask.iterate_allowed_tokens(), SECOND_RAISED_COUNT)), SECOND_CANDIDATE_COUNT
-
-        for call in plan_calls():
-            completion, logits = await self._fetch_logits(complete, settings, context, *call)
-            if logits := {
-                token_id: logit
-                for token_id, logit in logits.items()
-                if token_id in end_token_ids or mask.allows_token(token_id)
-            }:
+        for listing in self.plan_listings(settings, mask):
+            completion, logits = await self._fetch_logits(complete, settings, context, *listing)
+            if logits := {id_: logit for id_, logit in logits.items() if self.allows_token(id_, settings, mask)}:
                 token_id = draw_token(logits, settings, draw_key)
-                stop_type = "eos" if token_id in end_token_ids else "limit"
+                stop_type = "eos" if token_id in self.stop_token_ids else "limit"
                 return msgspec.structs.replace(completion, tokens=[token_id], stop_type=stop_type)
-        raise LlamaRequestError("llama-server listed no token that the grammar allows", HTTPStatus.BAD_REQUEST)
+        raise LlamaRequestError("llama-server listed no token that the request allows", HTTPStatus.BAD_REQUEST)
 
     async def _fetch_logits(
         self,
@@ -80,7 +94,7 @@ class CandidateSampler:
         candidate_count: int,
     ) -> tuple[Completion, dict[int, float]]:
         """Return the best candidates' logits, up to a constant and without the biases."""
-        biases = dict.fromkeys(raised_ids, _RAISING_BIAS) | {self._sentinel_id: _SENTINEL_BIAS}
+        biases = dict.fromkeys(raised_ids, RAISING_BIAS) | {self.sentinel_id: _SENTINEL_BIAS}
         factor, window = settings["repeat_penalty"], settings["repeat_last_n"]
         # The repetition penalty divides the biased logit of each token in its window.
         is_penalized = "penalties" in penalty_names and factor != 1 and window
@@ -104,31 +118,5 @@ class CandidateSampler:
             token.id: _LISTING_TEMPERATURE * math.log(token.probability) - biases.get(token.id, 0.0)
             for distribution in completion.completion_probabilities
             for token in distribution.top_probs
-            if token.probability and token.id != self._sentinel_id
+            if token.probability and token.id != self.sentinel_id
         }
-
-
-def draw_token(logits: Mapping[int, float], settings: Settings, draw_key: bytes) -> int:
-    """Apply top-k, top-p, min-p and the temperature as llama.cpp does, and draw with Gumbel noise.
-
-    That noise belongs to a token and not to its rank, so rounding seldom changes the result.
-    """
-    best_logit = max(logits.values())
-    ranked = sorted(((logit - best_logit, token_id) for token_id, logit in logits.items()), reverse=True)
-    for name in settings["samplers"]:
-        if name == "top_k" and settings["top_k"] > 0:
-            del ranked[settings["top_k"] :]
-        elif name == "top_p":
-            sums = list(accumulate(math.exp(logit) for logit, _ in ranked))
-            del ranked[1 + sum(partial_sum < settings["top_p"] * sums[-1] for partial_sum in sums) :]
-        elif name == "min_p":
-            ranked = [item for item in ranked if math.exp(item[0]) >= settings["min_p"]] or ranked[:1]
-        elif name == "temperature":
-            temperature = settings["temperature"]
-            ranked = [(logit / temperature, token_id) for logit, token_id in ranked] if temperature > 0 else ranked[:1]
-    return max(ranked, key=lambda item: item[0] + _compute_gumbel_noise(draw_key, item[1]))[1]
-
-
-def _compute_gumbel_noise(draw_key: bytes, token_id: int) -> float:
-    digest = hashlib.sha256(b"%s %d" % (draw_key, token_id)).digest()
-    return -math.log(-math.log((int.from_bytes(digest[:6]) + 0.5) / (1 << 48)))

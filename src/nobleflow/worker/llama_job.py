@@ -7,7 +7,7 @@ import msgspec
 from nobleflow.worker.grammar import TokenMask
 from nobleflow.worker.job import Job
 from nobleflow.worker.llama_client import Completion
-from nobleflow.worker.llama_sampling import is_seeded
+from nobleflow.worker.llama_sampling import draws_plain_tokens, is_seeded
 from nobleflow.worker.llama_slots import Slot
 
 MIN_OPEN_MASK_COUNT = 24
@@ -38,6 +38,8 @@ class SlotJob:
         return 0 if job.finish_reason else self.max_context_token_count - job.context_token_count - len(job.token_ids)
 
     def needs_single_tokens(self, mask: TokenMask | None) -> bool:
+        if self.job.request.is_auditable and mask is None:
+            return draws_plain_tokens(self.job.request)
         may_draft = mask is None or (mask.is_open and self.open_mask_count >= MIN_OPEN_MASK_COUNT)
         return is_seeded(self.job.request) or not may_draft
 

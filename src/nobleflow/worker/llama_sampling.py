@@ -48,6 +48,7 @@ _METADATA_KEYS = {
 }
 _SAMPLER_ALIASES = {"temp": "temperature", "nucleus": "top_p", "typ": "typ_p", "typical": "typ_p", "typical_p": "typ_p"}
 """GGUF metadata may use these names, and a request to the server may not."""
+_WINDOW_NAMES = ("repeat_last_n", "dry_penalty_last_n")
 _WORD_TRIGGER = 1
 _FIXED_SETTINGS = {
     "mirostat": 0,
@@ -63,6 +64,11 @@ _FIXED_SETTINGS = {
 def is_seeded(request: GenerationRequest) -> bool:
     """Each call restarts the server's random generator, so such a request needs one call for each token."""
     return request.seed is not None and request.seed % (1 << 32) != RANDOM_SEED
+
+
+def draws_plain_tokens(request: GenerationRequest) -> bool:
+    """Whether the worker itself draws tokens that no grammar constrains, so that an auditor can repeat the draw."""
+    return request.is_auditable and request.grammar is None and request.temperature != 0
 
 
 def get_default_options(metadata: Mapping[str, object]) -> dict[str, Any]:
@@ -84,22 +90,32 @@ def build_greedy_settings(adapters: Sequence[LoraAdapter]) -> dict[str, Any]:
     return build_fixed_settings(adapters) | {"samplers": ["temperature"], "temperature": 0, "ignore_eos": False}
 
 
-class ServerSampler:
-    """Lets the server sample. A request's values override those of the model's entry, and these the model file's."""
+def apply_request(default_options: dict[str, Any], request: GenerationRequest) -> dict[str, Any]:
+    """A request's values override those of the model's entry, and these the model file's."""
+    settings: dict[str, Any] = default_options | msgspec.to_builtins(request.sampler_options or {})
+    settings |= {name: value for name in REQUEST_SAMPLING_FIELDS if (value := getattr(request, name)) is not None}
+    settings["repeat_penalty"] = settings.pop("repetition_penalty")
+    return settings | {"ignore_eos": request.ignore_eos}
 
-    def __init__(self, client: LlamaClient, default_options: dict[str, Any], adapters: Sequence[LoraAdapter]) -> None:
+
+class ServerSampler:
+    """Lets the server sample."""
+
+    def __init__(
+        self, client: LlamaClient, default_options: dict[str, Any], adapters: Sequence[LoraAdapter], context_tokens: int
+    ) -> None:
+        self._context_tokens = context_tokens
         self._client = client
         self._settings = default_options | build_fixed_settings(adapters)
 
     def build_settings(self, request: GenerationRequest, offset: int) -> dict[str, Any]:
         """Return those of a call that samples the answer's tokens from `offset` on."""
-        settings: dict[str, Any] = self._settings | msgspec.to_builtins(request.sampler_options or {})
-        settings |= {name: value for name in REQUEST_SAMPLING_FIELDS if (value := getattr(request, name)) is not None}
-        settings["repeat_penalty"] = settings.pop("repetition_penalty")
         seed = RANDOM_SEED
         if is_seeded(request):
             seed = int.from_bytes(hashlib.sha256(build_draw_key(request, offset)).digest()) % RANDOM_SEED
-        return settings | {"ignore_eos": request.ignore_eos, "seed": seed}
+        settings = apply_request(self._settings, request)
+        # Build 9222 makes the same replacement, and later builds refuse -1.
+        return settings | {name: self._context_tokens for name in _WINDOW_NAMES if settings[name] < 0} | {"seed": seed}
 
     async def sample_tokens(
         self, slot_index: int, context: list[int], token_count: int, request: GenerationRequest, *, reuses_cache: bool
@@ -131,7 +147,7 @@ async def export_sampling_defaults(
     if names := [name for name, is_used in unsupported_options.items() if is_used]:
         raise LlamaServerError(f"workers cannot reproduce {', '.join(names)}; turn that off in this llama-server")
     settings["repetition_penalty"] = settings["repeat_penalty"]
-    for name in ("repeat_last_n", "dry_penalty_last_n"):
+    for name in _WINDOW_NAMES:
         settings[name] = -1 if settings[name] >= context_tokens else settings[name]
     options = {
         name: value

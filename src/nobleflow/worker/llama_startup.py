@@ -4,7 +4,13 @@ import time
 from collections.abc import Callable
 from random import Random
 
-from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work, encode_tool_prompts
+from nobleflow.protocol.generation import (
+    AUDITABLE,
+    GRAMMAR,
+    GenerationRequest,
+    compute_prefill_work,
+    encode_tool_prompts,
+)
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.grammar_process import MatcherPool
 from nobleflow.worker.interface import GeneratorProfile
@@ -43,11 +49,11 @@ async def create_llama_generator(
         raise LlamaServerError(f"--slots {slot_count} exceeds llama-server's total_slots={properties.total_slots}")
 
     formats = await detect_formats(client, properties, is_reference=False)
-    capabilities = GRAMMAR, encode_tool_prompts(await hash_tool_prompts(client, properties, formats))
+    capabilities = GRAMMAR, AUDITABLE, encode_tool_prompts(await hash_tool_prompts(client, properties, formats))
     tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
     stop_token_ids = await client.list_stop_tokens(greedy_settings)
 
-    sampler = ServerSampler(client, loaded_model.default_options, loaded_model.adapters)
+    sampler = ServerSampler(client, loaded_model.default_options, loaded_model.adapters, properties.context_tokens)
     token_count = min(CALIBRATION_TOKENS, properties.context_tokens // 2)
     context = Random(0).choices(range(100, 250), k=token_count)
     await sampler.sample_tokens(0, context[:1], 1, _REQUEST, reuses_cache=False)  # The first call loads the weights.

@@ -83,7 +83,7 @@ async def test_workers_draws_have_the_distribution_of_the_server_with_the_whole_
         {"temperature": 2, "top_p": 1, "min_p": 0.1},
         {"temperature": 3, "top_p": 1, "min_p": 0, "repetition_penalty": 1.05, "presence_penalty": 0.5},
     ):
-        settings = ServerSampler(server.client, get_default_options({}), []).build_settings(
+        settings = ServerSampler(server.client, get_default_options({}), [], 512).build_settings(
             GenerationRequest(**parameters), 0
         )
         listing = settings | {"logit_bias": bias, "n_probs": 10, "post_sampling_probs": True}

@@ -70,7 +70,7 @@ async def test_each_call_has_the_settings_of_a_server_without_options(start_serv
         return (await server.call("/completion", {"prompt": "a", "n_predict": 1, **settings}))["generation_settings"]
 
     monkeypatch.setattr(server.client, "complete", fetch_settings)
-    sampler = ServerSampler(server.client, get_default_options({}), [])
+    sampler = ServerSampler(server.client, get_default_options({}), [], 512)
     settings = await sampler.sample_tokens(0, [], 1, GenerationRequest(), reuses_cache=False)
     expected_settings = await reference.client.get_default_settings()
     differences = {name for name, value in expected_settings.items() if settings[name] != value}
@@ -109,7 +109,7 @@ async def test_seeded_tokens_have_the_reference_distribution(start_server, param
     body = {"prompt": context, "n_predict": 1, "n_probs": 50, "post_sampling_probs": True, "ignore_eos": True}
     [position] = (await server.call("/completion", body | parameters))["completion_probabilities"]
     probabilities = {candidate["id"]: candidate["prob"] for candidate in position["top_probs"]}
-    sampler, counts = ServerSampler(server.client, get_default_options({}), []), collections.Counter()
+    sampler, counts = ServerSampler(server.client, get_default_options({}), [], 512), collections.Counter()
     for index in range(draw_count):
         request = GenerationRequest(seed=index % 20, ignore_eos=True, **parameters)
         settings = sampler.build_settings(request, index // 20)

@@ -7,7 +7,7 @@ import pytest
 
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR
 from nobleflow.worker.grammar import GrammarMatcher, InvalidPrefixError, create_tokenizer
-from nobleflow.worker.llama_candidates import draw_token
+from nobleflow.worker.llama_draw import draw_token
 from nobleflow.worker.llama_sampling import get_default_options
 
 TOKENS = [*(bytes([byte]) for byte in range(256)), b'{"', b'": ', b'"}', b'", "', b"true", "東".encode(), b"<end>", b""]

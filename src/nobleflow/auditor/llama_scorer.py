@@ -1,0 +1,199 @@
+"""Scores answers of a real model with one prefill each. See journal/audit-scoring.md.
+
+A llama-server builds the prompts, as it does for the workers, and its libllama computes the logits in this process.
+"""
+
+import asyncio
+import math
+import os
+import shutil
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, asynccontextmanager, closing
+from pathlib import Path
+from typing import TypeVar
+
+import psutil
+
+from nobleflow.auditor.interface import AuditedAnswer, UnscorableAnswerError
+from nobleflow.auditor.llama_library import BATCH_TOKENS, LlamaContext
+from nobleflow.auditor.margins import Logits, compute_margin, list_unsupported_samplers
+from nobleflow.auditor.prompt_dates import has_time_of_day, list_dated_prompts
+from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.generation import GenerationRequest, ModelConfig
+from nobleflow.protocol.worker import ServedModel
+from nobleflow.worker.grammar import TokenMask
+from nobleflow.worker.grammar_process import BackgroundMatcher, MatcherPool
+from nobleflow.worker.interface import WorkerError
+from nobleflow.worker.llama_candidates import CandidateSampler
+from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, PromptTooLongError
+from nobleflow.worker.llama_draw import Settings
+from nobleflow.worker.llama_formats import detect_formats
+from nobleflow.worker.llama_launch import create_server_directory, run_llama_server
+from nobleflow.worker.llama_model import LoadedModel, examine_model, hash_tool_prompts
+from nobleflow.worker.llama_sampling import apply_request, build_draw_key, build_greedy_settings, is_seeded
+from nobleflow.worker.llama_tokens import list_tokens
+from nobleflow.worker.llama_weights import WeightsVerifier
+
+MIN_REPETITION_PENALTY = 0.1
+"""A smaller one can raise a logit above that of the sentinel, so that the server lists other candidates."""
+_SERVER_OPTIONS = ("--parallel", "1", "--ctx-size", "2048", "--device", "none", "--no-repack", "--cache-ram", "0")
+"""The server evaluates a few tokens at its start only, so it needs no GPU, and shares the mapped file."""
+
+Result = TypeVar("Result")
+
+
+class LlamaScorer:
+    """Implements Scorer."""
+
+    def __init__(
+        self,
+        model: ModelConfig,
+        loaded_model: LoadedModel,
+        client: LlamaClient,
+        tokens: list[bytes],
+        stop_token_ids: list[int],
+        matcher_pool: MatcherPool,
+        context: LlamaContext,
+        executor: ThreadPoolExecutor,
+    ) -> None:
+        self._context_tokens = model.context_tokens
+        self._chat_template = loaded_model.properties.chat_template
+        self._client = client
+        self._vocabulary_size = len(tokens)
+        self._default_options = loaded_model.default_options
+        self._sampler = CandidateSampler(tokens, stop_token_ids)
+        self._matcher_pool = matcher_pool
+        self._context = context
+        self._executor = executor
+
+    async def is_prompt_valid(self, request: GenerationRequest) -> bool:
+        try:
+            token_ids = await self._client.tokenize_prompt(request, self._context_tokens)
+        except (PromptTooLongError, LlamaRequestError):
+            return False
+        return 0 < len(token_ids) < self._context_tokens and max(token_ids) < self._vocabulary_size
+
+    async def score_answer(self, answer: AuditedAnswer) -> list[float]:
+        request = answer.request
+        settings = apply_request(self._default_options, request)
+        if not (request.is_auditable and is_seeded(request)):
+            raise UnscorableAnswerError(f"the request has is_auditable={request.is_auditable} and seed={request.seed}")
+        if samplers := list_unsupported_samplers(settings):
+            raise UnscorableAnswerError(f"the request uses {samplers=}")
+        if settings["repeat_penalty"] < MIN_REPETITION_PENALTY:
+            raise UnscorableAnswerError(f"the request's repetition_penalty is below {MIN_REPETITION_PENALTY}")
+        if not await self.is_prompt_valid(request):
+            raise UnscorableAnswerError("the request's prompt is invalid")
+        if request.prompt_token_ids:
+            prompts = [request.prompt_token_ids]
+        else:
+            prompt = await self._client.apply_template(request.messages or [], request.tools)
+            texts = list_dated_prompts(prompt, self._chat_template, answer.created_at)
+            prompts = [await self._client.tokenize(text) for text in texts]
+        rows = [await self._score_tokens(prompt_token_ids, answer, settings) for prompt_token_ids in prompts]
+        return [min(margins) for margins in zip(*rows, strict=True)]
+
+    async def _score_tokens(
+        self, prompt_token_ids: list[int], answer: AuditedAnswer, settings: Settings
+    ) -> list[float]:
+        prompt_count, margin_count = len(prompt_token_ids), len(answer.token_ids) + answer.has_stop_token
+        valid_count = next(
+            (offset for offset, token_id in enumerate(answer.token_ids) if not self._is_answer_token(token_id)),
+            margin_count,
+        )
+        scored_count = min(valid_count, self._context_tokens - prompt_count)
+        context = prompt_token_ids + answer.token_ids
+        evaluated_count = prompt_count + scored_count - 1 if scored_count else 0
+
+        def score_batch(positions: range, offsets: range, masks: list[TokenMask | None]) -> list[float]:
+            rows = self._context.append_tokens(context[positions.start : positions.stop], len(offsets))
+            return [score_token(*arguments) for arguments in zip(offsets, masks, rows, strict=True)]
+
+        def score_token(offset: int, mask: TokenMask | None, logits: Logits) -> float:
+            if mask and not mask.allowed_count:  # The worker ends a complete answer without a draw.
+                return math.inf if offset < len(answer.token_ids) else 0.0
+            token_ids = answer.token_ids[offset : offset + 1] or self._sampler.stop_token_ids
+            draw_key, prefix = build_draw_key(answer.request, offset), context[: prompt_count + offset]
+            return compute_margin(self._sampler, settings, prefix, mask, draw_key, logits, token_ids)
+
+        grammar = answer.request.grammar
+        matcher = None if grammar is None else BackgroundMatcher(self._matcher_pool, grammar, lambda is_ready: None)
+        margins: list[float] = []
+        try:
+            for start in range(0, evaluated_count, BATCH_TOKENS):
+                positions = range(start, min(start + BATCH_TOKENS, evaluated_count))
+                offsets = range(len(margins), positions.stop - prompt_count + 1)
+                masks = [matcher and await _compute_mask(matcher, answer.token_ids[:offset]) for offset in offsets]
+                margins += await self._run_blocking(score_batch, positions, offsets, masks)
+        finally:
+            if matcher:
+                matcher.release_process()
+            await asyncio.shield(self._run_blocking(self._context.erase_tokens))
+        # What follows an invalid token has no logits, and may be another worker's.
+        return [*margins, math.inf, *[0.0] * (margin_count - scored_count - 1)][:margin_count]
+
+    def _is_answer_token(self, token_id: int) -> bool:
+        return token_id < self._vocabulary_size and token_id not in self._sampler.stop_token_ids
+
+    def _run_blocking(self, function: Callable[..., Result], *arguments: object) -> asyncio.Future[Result]:
+        return asyncio.wrap_future(self._executor.submit(function, *arguments))
+
+
+async def _compute_mask(matcher: BackgroundMatcher, answer_token_ids: list[int]) -> TokenMask:
+    if task := matcher.request_mask(answer_token_ids):
+        await task
+    if (mask := matcher.get_mask(answer_token_ids)) is None:
+        raise UnscorableAnswerError(f"the grammar has no mask at offset={len(answer_token_ids)}")
+    return mask
+
+
+@asynccontextmanager
+async def open_llama_scorer(
+    model: ModelConfig, model_file: Path, *, program: str = "llama-server", thread_count: int | None = None
+) -> AsyncIterator[LlamaScorer]:
+    """Raise ConfigError unless `program` and `model_file` compute what the workers of `model` do."""
+    if (program_path := shutil.which(program)) is None:
+        raise ConfigError(f"audits of model={model.name!r} need llama.cpp, but there is no {program=}")
+    async with AsyncExitStack() as resources:
+        try:
+            directory = create_server_directory()
+            options = (*_SERVER_OPTIONS, *(model.source.server_options if model.source else ()))
+            client = await resources.enter_async_context(run_llama_server(program_path, model_file, options, directory))
+            verifier = WeightsVerifier(client.url, directory, is_trusted=True)
+            loaded_model = await examine_model(client, model_file, verifier)
+            formats = await detect_formats(client, loaded_model.properties, is_reference=False)
+            _verify_model(model, loaded_model, await hash_tool_prompts(client, loaded_model.properties, formats))
+            tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
+            stop_token_ids = await client.list_stop_tokens(build_greedy_settings([]))
+        except WorkerError as error:
+            raise ConfigError(f"cannot audit model={model.name!r} with {model_file=!s}: {error}") from error
+        matcher_pool = resources.enter_context(closing(MatcherPool(tokens, {*control_token_ids, *stop_token_ids})))
+        # One thread runs all calls in their order, so `close` follows a cancelled call that is still running.
+        executor = resources.enter_context(ThreadPoolExecutor(1))
+        arguments = Path(program_path), model_file, model.context_tokens, thread_count or _count_cores()
+        context = await asyncio.wrap_future(executor.submit(LlamaContext, *arguments))
+        resources.push_async_callback(lambda: asyncio.wrap_future(executor.submit(context.close)))
+        yield LlamaScorer(model, loaded_model, client, tokens, stop_token_ids, matcher_pool, context, executor)
+
+
+def _verify_model(model: ModelConfig, loaded_model: LoadedModel, tool_prompts: str) -> None:
+    """Any difference would fail every honest worker."""
+    parts, identity = model.fingerprint_parts, loaded_model.identity
+    if options := list(identity.model_options or (parts.model_options if parts else ())):
+        raise WorkerError(f"the auditor cannot apply llama-server's {options=}")
+    entry = ServedModel(model.name, model.fingerprint, model.context_tokens, parts)
+    if differences := identity.list_differences(entry, model.context_tokens):
+        raise WorkerError("; ".join(differences))
+    if parts and parts.tool_prompts not in ("", tool_prompts):
+        raise WorkerError("this llama-server builds other prompts with tools than the reference server")
+    if has_time_of_day(identity.chat_template):
+        raise WorkerError("the chat template reads the time of day, so a worker's prompt is unknown")
+    request = GenerationRequest().apply_defaults(model.sampling) if model.sampling else GenerationRequest()
+    if samplers := list_unsupported_samplers(apply_request(loaded_model.default_options, request)):
+        raise WorkerError(f"the auditor cannot apply {samplers=}; turn them off in the entry's `sampling`")
+
+
+def _count_cores() -> int:
+    available_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return min(available_count, psutil.cpu_count(logical=False) or available_count)
