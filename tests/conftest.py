@@ -18,6 +18,7 @@ from nobleflow.localcluster.incidents import UnplannedExit
 pytest.register_assert_rewrite("tests.support")
 pytest_plugins = [
     "tests.support.integration.billing_scenarios",
+    "tests.support.integration.volunteers",
     "tests.support.network_namespaces",
     "tests.support.unit.api",
     "tests.support.unit.ledger_nodes",

@@ -8,47 +8,16 @@ from collections import Counter
 from pathlib import Path
 
 import aiohttp
-import pytest
 
 from nobleflow.protocol.credentials import sign_worker_credential, verify_worker_credential
 from nobleflow.protocol.invitations import JOIN_SECRET_HEADER
 from nobleflow.protocol.worker import WORKER_PATH
-from tests.support.integration.commands import NOBLEFLOW, run_command, run_json_command
+from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.operations import call_api, send_request
 from tests.support.integration.probe import ENDLESS, Probe
 from tests.support.waiting import wait_until
 
 SHARED_CLUSTER_FIELDS = {"worker_count": 0}
-
-
-class Volunteer:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
-        self.process = process
-
-    async def wait_for_event(self, name: str, **fields: object) -> dict:
-        async with asyncio.timeout(60):
-            while line := await self.process.stdout.readline():
-                if (event := json.loads(line)).items() >= {"event": name, **fields}.items():
-                    return event
-        raise AssertionError(await self.process.stderr.read())
-
-
-@pytest.fixture
-async def start_volunteer(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
-    processes = []
-
-    async def start(*arguments: object) -> Volunteer:
-        command = [*NOBLEFLOW, "worker", "--simulate", "--json", *map(str, arguments)]
-        pipe = asyncio.subprocess.PIPE
-        processes.append(await asyncio.create_subprocess_exec(*command, stdout=pipe, stderr=pipe))
-        return Volunteer(processes[-1])
-
-    yield start
-    for process in processes:
-        if process.returncode is None:
-            process.kill()
-        await process.communicate()
 
 
 async def redeem_invitation(worker_urls: list[str], invitation: str, join_secret: str) -> tuple[int, dict]:

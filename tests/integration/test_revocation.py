@@ -77,7 +77,8 @@ async def test_reissued_credential_keeps_the_id_and_the_earnings_and_outlives_a_
     worker._credential = credentials[2]
     await worker.connect(router)
 
-    assert await worker.wait_for_frame(Earnings) == Earnings(30, 20, 0)
+    earnings = await worker.wait_for_frame(Earnings)
+    assert earnings == Earnings(30, 20, 0, standing=earnings.standing) and earnings.standing.balance == 10
     stream = probe.create_stream(5)
     assert await stream.wait_for_end() == build_done(5)
     assert (await probe.wait_for_settlement(stream.receipt))["paid_worker_id"] == worker.worker_id

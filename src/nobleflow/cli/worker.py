@@ -39,7 +39,7 @@ from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
 from nobleflow.network.logs import BoundedQueueHandler
-from nobleflow.network.tls import create_client_context
+from nobleflow.network.tls import create_client_context, create_operator_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.worker.enrollment import VolunteerClient
@@ -196,6 +196,7 @@ def run_worker(
             model_dir / hashlib.sha256(model.encode()).hexdigest()[:16],
             own_file=model_file,
             allows_loopback=all(is_loopback(urlsplit(url).hostname or "") for url in router_urls),
+            ssl_context=create_operator_context(tls_ca_file),
             print_event=print_event,
         )
         back_end = ManagedBackEnd(

@@ -31,7 +31,7 @@ CredentialFileOption = Annotated[
     ),
 ]
 WorkerCaFileOption = Annotated[
-    Path | None, declare_option("tls-ca-file", "PEM authorities for wss. Default: the system's.")
+    Path | None, declare_option("tls-ca-file", "PEM authorities for wss, and further ones for downloads.")
 ]
 
 

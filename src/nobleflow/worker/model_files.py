@@ -5,7 +5,9 @@ import contextlib
 import hashlib
 import os
 import shutil
+import ssl
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from pathlib import Path
@@ -28,12 +30,19 @@ _REDIRECT_STATUSES = (301, 302, 303, 307, 308)
 
 class ModelStore:
     def __init__(
-        self, directory: Path, *, own_file: Path | None, allows_loopback: bool, print_event: Callable[[Event], None]
+        self,
+        directory: Path,
+        *,
+        own_file: Path | None,
+        allows_loopback: bool,
+        ssl_context: ssl.SSLContext,
+        print_event: Callable[[Event], None],
     ) -> None:
         """`directory` holds one model. `allows_loopback` permits http:// URLs of this machine, for a test cluster."""
         self._directory = directory
         self._own_file = own_file
         self._allows_loopback = allows_loopback
+        self._ssl_context = ssl_context
         self._print_event = print_event
         self._verified_file: tuple[ModelSource, Path] | None = None
 
@@ -80,13 +89,15 @@ class ModelStore:
                 partial_file.replace(file)
         if not await asyncio.to_thread(_has_content, file, source):
             file.unlink(missing_ok=True)
+            if offset:  # A power loss may have damaged the earlier part.
+                raise BackEndUnavailableError(f"the resumed download of {source.url} is damaged, and starts again")
             raise WorkerError(f"the file at {source.url} does not have sha256={source.sha256}; tell the operator")
         return file
 
     async def _fetch_bytes(self, source: ModelSource, output: BinaryIO) -> None:
         timeout = aiohttp.ClientTimeout(sock_connect=30, sock_read=60)
         async with (
-            aiohttp.ClientSession(timeout=timeout, trust_env=True, auto_decompress=False) as session,
+            aiohttp.ClientSession(timeout=timeout, auto_decompress=False) as session,
             await self._request_range(session, source.url, output.tell()) as response,
         ):
             if response.status != HTTPStatus.PARTIAL_CONTENT:
@@ -94,9 +105,11 @@ class ModelStore:
             next_report_time = 0.0
             while output.tell() < source.byte_count and (data := await response.content.readany()):
                 output.write(data[: source.byte_count - output.tell()])
-                if time.monotonic() >= next_report_time:
+                if time.monotonic() >= next_report_time or output.tell() == source.byte_count:
                     next_report_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
                     self._print_event(Downloading(source.url, output.tell(), source.byte_count))
+            if output.tell() < source.byte_count and response.content_length is None:
+                raise aiohttp.ClientPayloadError("the response has no length, and ended early")
 
     async def _request_range(
         self, session: aiohttp.ClientSession, first_url: str, offset: int
@@ -111,7 +124,9 @@ class ModelStore:
             if url.scheme != "https" and not (self._allows_loopback and is_loopback(url.host or "")):
                 raise WorkerError(f"the model's url={str(url)!r} is not https; tell the operator")
             headers = {"Range": f"bytes={offset}-", "Accept-Encoding": "identity"}
-            response = await session.get(url, headers=headers, allow_redirects=False)
+            response = await session.get(
+                url, headers=headers, allow_redirects=False, ssl=self._ssl_context, proxy=_find_proxy(url)
+            )
             if response.status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
                 return response
             response.close()
@@ -121,6 +136,11 @@ class ModelStore:
                 break
             location = response.headers.get("Location", "")
         raise WorkerError(f"{first_url} answered with status {response.status}; get the file, and give --model-file")
+
+
+def _find_proxy(url: URL) -> str | None:
+    """aiohttp's `trust_env` would also send the logins in ~/.netrc, to a host that the router chooses."""
+    return None if urllib.request.proxy_bypass(url.host or "") else urllib.request.getproxies().get(url.scheme)
 
 
 def _list_other_programs_files(source: ModelSource) -> Iterator[Path]:

@@ -74,7 +74,7 @@ class WorkerRunner:
         self._credentials = credentials
         self._dialer = WebSocketDialer(credentials.credential, ssl_context)
         self._slot_count = 0
-        self._is_waiting = False
+        self._waiting_reason: str | None = None
         self._next_reload_time = 0.0
         self._notice_seconds = notice_seconds
         self._pause_requests = pause_requests
@@ -104,9 +104,9 @@ class WorkerRunner:
             try:
                 await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_back_end())
             except* BackEndUnavailableError as errors:
-                if not self._is_waiting:
-                    self._print_event(Waiting(str(find_first_error(errors))))
-                self._is_waiting = True
+                if (reason := str(find_first_error(errors))) != self._waiting_reason:
+                    self._print_event(Waiting(reason))
+                self._waiting_reason = reason
                 await asyncio.sleep(BACK_END_RETRY_SECONDS)
 
     @property
@@ -117,7 +117,7 @@ class WorkerRunner:
         try:
             if (generator := await self._run_until_stop(self._back_end.create_generator())) is None:
                 return
-            self._is_waiting = False
+            self._waiting_reason = None
             async with asyncio.TaskGroup() as tasks:
                 generator_task = tasks.create_task(self._back_end.run_generator())
                 while not self._must_stop_back_end:

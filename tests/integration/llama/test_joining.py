@@ -1,8 +1,5 @@
-"""`nobleflow worker --model NAME` gets the model, and runs llama-server only while it serves."""
+"""With an invitation, `nobleflow worker --model NAME` gets the model, and runs llama-server only while it serves."""
 
-import asyncio
-import json
-import os
 from pathlib import Path
 
 import msgspec
@@ -11,47 +8,63 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from nobleflow.client import AsyncClient
-from nobleflow.protocol.credentials import sign_worker_credential
+from nobleflow.network.tls import create_server_context
 from tests.integration.llama.servers import MESSAGES
-from tests.support.integration.commands import NOBLEFLOW, run_command
+from tests.support.certificates import create_certificates
+from tests.support.integration.commands import run_command, run_json_command
 from tests.support.waiting import wait_until
 
+FIRST_PART_BYTES = 65_536
 
-async def test_worker_downloads_the_model_and_runs_its_server(
-    start_server, start_cluster, llama_server_program, model_file, tmp_path, request
+
+async def test_worker_resumes_a_download_over_https_and_runs_its_server(
+    start_server, start_cluster, start_volunteer, llama_server_program, model_file, tmp_path, monkeypatch
 ):
     async def wait_for_events(*names):
         """Return the process of the server."""
-        async with asyncio.timeout(120):
-            for name in names:
-                while json.loads(await worker.stdout.readline())["event"] != name:
-                    pass
-        children = psutil.Process(worker.pid).children(recursive=True)
+        for name in names:
+            await worker.wait_for_event(name)
+        children = psutil.Process(worker.process.pid).children(recursive=True)
         return next((child for child in children if child.name() == "llama-server"), None)
 
     async def generate_text():
-        async with AsyncClient(cluster.router_urls[:1], cluster.api_key) as client:
+        async with AsyncClient(cluster.router_urls, cluster.api_key) as client:
             return await client.create_stream(model="model", messages=MESSAGES, max_tokens=8, temperature=0).read_text()
 
-    reference, application = await start_server("--rope-freq-base", 500), web.Application()
-    application.router.add_static("/", tmp_path)
-    async with TestServer(application) as host:
-        entry = await reference.export_entry(tmp_path, "--download-url", host.make_url(model_file.name))
+    async def send_model(request):
+        """The first response stalls after its first part."""
+        offsets.append(request.http_range.start)
+        if len(offsets) > 1:
+            return web.FileResponse(model_file)
+        response = web.StreamResponse(headers={"Content-Length": str(model_file.stat().st_size)})
+        await response.prepare(request)
+        await response.write(model_file.read_bytes()[:FIRST_PART_BYTES])
+        await wait_until(lambda: len(offsets) > 1, 120)
+        return response
+
+    monkeypatch.setenv("LLAMA_ARG_THREADS", "1")
+    reference, application, offsets = await start_server("--rope-freq-base", 500), web.Application(), []
+    application.router.add_get("/model.gguf", send_model)
+    certificates, host = create_certificates(tmp_path / "tls"), TestServer(application)
+    await host.start_server(ssl=create_server_context(certificates.cert_file, certificates.key_file))
+    async with host:
+        entry = await reference.export_entry(tmp_path, "--download-url", host.make_url("/model.gguf"))
         cluster = await start_cluster(router_options={"models": msgspec.json.encode([entry]).decode()})
-        worker = await asyncio.create_subprocess_exec(
-            *(*NOBLEFLOW, "worker", "--router", cluster.worker_urls[0], "--model", "model", "--no-discovery", "--json"),
-            env=os.environ
-            | {
-                "NOBLEFLOW_WORKER_CREDENTIAL": sign_worker_credential(cluster.secrets, "volunteer"),
-                "NOBLEFLOW_MODEL_DIR": str(tmp_path / "models"),
-                "NOBLEFLOW_PAUSE_DIR": str(tmp_path),
-                "NOBLEFLOW_LLAMA_SERVER_PROGRAM": str(llama_server_program),
-                "LLAMA_ARG_THREADS": "1",
-            },
-            stdout=asyncio.subprocess.PIPE,
-        )
-        request.addfinalizer(lambda: worker.returncode is None and os.kill(worker.pid, 9))
+        invitation = (await run_json_command(cluster, "invitation", "create", "--max-volunteers", 1))["invitation"]
+        arguments = ["--router", cluster.worker_urls[0], "--invitation", invitation, "--pause-dir", tmp_path]
+        arguments += ["--model-dir", tmp_path / "models", "--llama-server-program", llama_server_program]
+
+        worker = await start_volunteer(*arguments, back_end=("--model", "model"))
+        await wait_for_events("enrolled", "waiting")
+        assert "CERTIFICATE_VERIFY_FAILED" in (await worker.wait_for_event("waiting"))["reason"]
+        worker.process.kill()
+        arguments += ["--tls-ca-file", certificates.ca_file]
+        worker = await start_volunteer(*arguments, back_end=("--model", "model"))
+        await wait_until(lambda: any(file.stat().st_size for file in tmp_path.glob("models/*/*.partial")), 120)
+        worker.process.kill()
+        worker = await start_volunteer(*arguments, back_end=("--model", "model"))
         server = await wait_for_events("downloading", "host_cache_enabled", "connected")
+    assert offsets[0] == 0 < offsets[1] <= FIRST_PART_BYTES and len(offsets) == 2
     expected_text, _ = await reference.fetch_answer(8, temperature=0)
     assert await generate_text() == expected_text
 
@@ -60,10 +73,11 @@ async def test_worker_downloads_the_model_and_runs_its_server(
     await run_command("pause", "--pause-dir", tmp_path)
     assert await wait_for_events("paused") is None
     await run_command("resume", "--pause-dir", tmp_path)
-    server = await wait_for_events("server_starting", "connected")
+    await wait_for_events("server_starting")
+    await cluster.kill([cluster.get_node((await worker.wait_for_event("connected"))["router_id"])])
+    server = await wait_for_events("connected")
     assert await generate_text() == expected_text
 
     save_directory = Path(server.cmdline()[server.cmdline().index("--slot-save-path") + 1])
-    worker.kill()
-    await worker.wait()
+    worker.process.kill()
     await wait_until(lambda: not (server.is_running() or save_directory.exists()))

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import ssl
 from types import SimpleNamespace
 
 import msgspec
@@ -36,9 +37,14 @@ async def host(tmp_path):
     async def send_file(request):
         offset = int(request.headers["Range"].removeprefix("bytes=").rstrip("-"))
         host.offsets.append(offset)
+        host.authorization = request.headers.get("Authorization")
         if len(host.offsets) == 1:
             await host.before_answer()
         if host.cut_count and len(host.offsets) == 1:
+            if not host.has_length:
+                request.transport.write(b"HTTP/1.1 200 OK\r\n\r\n" + CONTENT[: host.cut_count])
+                request.transport.close()
+                return web.Response()
             response = web.StreamResponse(headers={"Content-Length": str(len(CONTENT))})
             await response.prepare(request)
             await response.write(CONTENT[: host.cut_count])
@@ -54,17 +60,23 @@ async def host(tmp_path):
     application.add_routes([web.get("/model", redirect), web.get("/file", send_file)])
     async with TestServer(application) as server:
         host = SimpleNamespace(location="/file", content=CONTENT, status=206, cut_count=0, offsets=[], events=[])
-        host.before_answer = lambda: asyncio.sleep(0)
+        host.before_answer, host.has_length = lambda: asyncio.sleep(0), True
         host.source = ModelSource(str(server.make_url("/model")), DIGEST, len(CONTENT))
         host.create_store = lambda own_file=None, allows_loopback=True: ModelStore(
-            tmp_path / "models", own_file=own_file, allows_loopback=allows_loopback, print_event=host.events.append
+            tmp_path / "models",
+            own_file=own_file,
+            allows_loopback=allows_loopback,
+            ssl_context=ssl.create_default_context(),
+            print_event=host.events.append,
         )
         yield host
 
 
-@pytest.mark.parametrize("status", [206, 200])
-async def test_cut_download_continues_in_the_next_run_and_replaces_the_previous_model(host, tmp_path, status):
-    host.cut_count, host.status = 100, status
+@pytest.mark.parametrize(("status", "has_length"), [(206, True), (200, True), (206, False)])
+async def test_cut_download_continues_in_the_next_run_and_replaces_the_previous_model(
+    host, tmp_path, status, has_length
+):
+    host.cut_count, host.status, host.has_length = 100, status, has_length
     (tmp_path / "models").mkdir()
     (tmp_path / "models" / f"{'0' * 64}.gguf").write_bytes(b"previous")
     with pytest.raises(BackEndUnavailableError):
@@ -74,6 +86,22 @@ async def test_cut_download_continues_in_the_next_run_and_replaces_the_previous_
         file = await host.create_store().provide_file(host.source)
 
     assert (file.read_bytes(), host.offsets, list(file.parent.iterdir())) == (CONTENT, [0, 100], [file])
+
+
+async def test_damaged_partial_file_is_downloaded_again(host, tmp_path):
+    (tmp_path / "models").mkdir()
+    (tmp_path / "models" / f"{DIGEST}.partial").write_bytes(bytes(100))
+    with pytest.raises(BackEndUnavailableError, match="starts again"):
+        await host.create_store().provide_file(host.source)
+    assert ((await host.create_store().provide_file(host.source)).read_bytes(), host.offsets) == (CONTENT, [100, 0])
+    assert host.events[-1].received_byte_count == len(CONTENT)
+
+
+async def test_download_sends_no_login_from_netrc(host, tmp_path, monkeypatch):
+    (tmp_path / "netrc").write_text("default login alice password secret")
+    monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
+    await host.create_store().provide_file(host.source)
+    assert host.authorization is None
 
 
 async def test_worker_finishes_a_download_that_another_has_completed_meanwhile(host):
