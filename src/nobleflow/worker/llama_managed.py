@@ -112,5 +112,7 @@ class ManagedBackEnd:
             )
         if (options := entry.source.server_options) != select_server_options(options):
             raise WorkerError(f"this worker does not run llama-server with the routers' server_options={options}")
+        if sum(len(option.encode()) + 1 for option in options) > _MAX_OPTION_BYTES:
+            raise WorkerError(f"the routers' server_options exceed {_MAX_OPTION_BYTES} bytes; tell the operator")
         self._entry, self._has_loaded_entry = entry, False
         raise BackEndUnavailableError(f"model={self._model!r} is not loaded yet")
