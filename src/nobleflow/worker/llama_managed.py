@@ -1,6 +1,7 @@
 """A back end that gets the model of the routers' entry, and runs llama-server. See journal/managed-llama-server.md."""
 
 import asyncio
+import sys
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
@@ -27,6 +28,8 @@ from nobleflow.worker.status import Event, ServerStarting
 DEFAULT_SLOT_COUNT = 2
 RESTART_DELAY_SECONDS = 10.0
 """After a start has failed, as while a game still has the GPU's memory."""
+_MAX_OPTION_BYTES = 30_000 if sys.platform == "win32" else 120_000
+"""The system refuses a longer command line, or a longer argument."""
 
 
 class ManagedBackEnd:

@@ -166,10 +166,17 @@ def test_only_options_that_change_prompts_or_the_model_are_exported():
 
 
 @pytest.mark.parametrize(
-    "options", [("--log-file", "a"), ("--host", "0.0.0.0"), ("--jinja", "--tools", "all"), ("--reasoning",)]
+    "options",
+    [
+        ("--log-file", "a"),
+        ("--host", "0.0.0.0"),
+        ("--jinja", "--tools", "all"),
+        ("--reasoning",),
+        ("--chat-template", "a" * 140_000),
+    ],
 )
 async def test_entry_with_another_option_is_refused(host, options):
     back_end = ManagedBackEnd("", "m", host.create_store(), slot_count=1, cache_byte_count=0, print_event=print)
     source = msgspec.structs.replace(host.source, server_options=options)
-    with pytest.raises(WorkerError, match="does not run llama-server with"):
+    with pytest.raises(WorkerError, match="the routers' server_options"):
         await back_end.adapt_generator([ServedModel("m", "fingerprint", 100, None, source)])
