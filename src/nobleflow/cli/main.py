@@ -16,6 +16,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "worker": ("worker", ("worker", "fingerprint")),
     "standing": ("worker", ("standing",)),
     "pause": ("worker", ("pause", "resume")),
+    "calibrate": ("router", ("calibrate",)),
     "router": ("router", ("router", "compile", "config")),
     "operations": ("cli", ("status", "drain", "segment", "upgrade")),
     "secrets": ("cli", ("secrets",)),

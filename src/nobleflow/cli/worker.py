@@ -63,7 +63,7 @@ app = typer.Typer()
 _LLAMA_SERVER_OPTION = declare_option("llama-server", "URL of the llama.cpp server that runs the model.")
 _MODEL_OPTION = declare_option("model", "The model's name at the routers.")
 _MODEL_FILE_OPTION = declare_option("model-file", "The model's GGUF file. Default: the server's, or a download.")
-_LLAMA_API_KEY_FILE_OPTION = declare_option(
+LLAMA_API_KEY_FILE_OPTION = declare_option(
     "llama-api-key-file", f"Holds the key of that server's --api-key. Default: ${LLAMA_API_KEY_VARIABLE}."
 )
 _TRUST_LLAMA_SERVER_OPTION = declare_option(
@@ -105,7 +105,7 @@ def run_worker(
     llama_server: Annotated[str | None, _LLAMA_SERVER_OPTION] = None,
     model: Annotated[str | None, _MODEL_OPTION] = None,
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
-    llama_api_key_file: Annotated[Path | None, _LLAMA_API_KEY_FILE_OPTION] = None,
+    llama_api_key_file: Annotated[Path | None, LLAMA_API_KEY_FILE_OPTION] = None,
     trust_llama_server: Annotated[bool, _TRUST_LLAMA_SERVER_OPTION] = False,
     model_dir: Annotated[Path, declare_option("model-dir", "Where downloaded models are kept.")] = DEFAULT_MODEL_DIR,
     llama_server_program: Annotated[
@@ -175,7 +175,7 @@ def run_worker(
         from nobleflow.worker.llama_client import LlamaClient
         from nobleflow.worker.llama_weights import WeightsVerifier
 
-        async with aclosing(LlamaClient(url, _load_llama_api_key(llama_api_key_file))) as client:
+        async with aclosing(LlamaClient(url, load_llama_api_key(llama_api_key_file))) as client:
             verifier = WeightsVerifier(client.url, DEFAULT_PAUSE_DIR, is_trusted=trust_llama_server)
             back_end = LlamaBackEnd(
                 client,
@@ -217,7 +217,7 @@ def print_fingerprint(
     llama_server: Annotated[str, _LLAMA_SERVER_OPTION],
     model: Annotated[str, _MODEL_OPTION],
     model_file: Annotated[Path | None, _MODEL_FILE_OPTION] = None,
-    llama_api_key_file: Annotated[Path | None, _LLAMA_API_KEY_FILE_OPTION] = None,
+    llama_api_key_file: Annotated[Path | None, LLAMA_API_KEY_FILE_OPTION] = None,
     trust_llama_server: Annotated[bool, _TRUST_LLAMA_SERVER_OPTION] = False,
     vocabulary_file: Annotated[
         Path | None, declare_option("vocabulary-file", "Where to write it. Default: FINGERPRINT.vocabulary.json.")
@@ -236,7 +236,7 @@ def print_fingerprint(
     from nobleflow.worker.llama_weights import INSPECTION_ADVICE, WeightsVerifier
 
     async def print_model_config() -> None:
-        async with aclosing(LlamaClient(llama_server, _load_llama_api_key(llama_api_key_file))) as client:
+        async with aclosing(LlamaClient(llama_server, load_llama_api_key(llama_api_key_file))) as client:
             verifier = WeightsVerifier(client.url, DEFAULT_PAUSE_DIR, is_trusted=trust_llama_server)
             loaded_model = await examine_model(client, model_file, verifier)
             if loaded_model.uncertainty and not trust_llama_server:
@@ -291,7 +291,7 @@ async def _report_errors(work: Awaitable[None]) -> None:
         raise CommandError(str(error)) from error
 
 
-def _load_llama_api_key(key_file: Path | None) -> str:
+def load_llama_api_key(key_file: Path | None) -> str:
     """Like the server's --api-key-file, the file may list several keys."""
     try:
         text = read_text_file(key_file) if key_file else os.environ.get(LLAMA_API_KEY_VARIABLE, "")

@@ -1,22 +1,27 @@
 """The auditor's scorer, on answers that the worker's generator writes with a real llama-server."""
 
 import math
+import os
+import tomllib
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from nobleflow.auditor.answer_writer import open_answer_writer
+from nobleflow.auditor.calibration import MIN_LIMITS
 from nobleflow.auditor.calibration_requests import CalibrationRequest
 from nobleflow.auditor.interface import UnscorableAnswerError
 from nobleflow.auditor.llama_scorer import open_llama_scorer
 from nobleflow.auditor.verdicts import judge_margins
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.audits import AuditLimits
-from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.generation import ChatMessage, GenerationRequest, ModelConfig
 from nobleflow.protocol.grammars import build_grammar
 from nobleflow.protocol.sampling import SamplerOptions, SamplingDefaults
 from nobleflow.worker import llama_candidates
 from tests.integration.llama.gguf_files import END_OF_TEXT, get_token_id, write_model
+from tests.support.integration.commands import run_command
 
 MAX_ROUNDING_MARGIN = 0.1
 LIMITS = AuditLimits(max_mean_margin=0.016, max_token_margin=2)
@@ -125,3 +130,28 @@ async def test_scorer_refuses_what_would_fail_honest_workers(entry, open_scorer,
         with pytest.raises(ConfigError, match=message):
             async with open_scorer(**arguments):
                 pass
+
+
+async def test_calibrate_prints_limits_that_an_entry_accepts(
+    server, start_server, model_file, llama_server_program, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("PATH", str(llama_server_program.parent), prepend=os.pathsep)
+    config_file, answers_file = tmp_path / "router.toml", tmp_path / "answers.jsonl"
+    options = ("--llama-server", server.url, "--model", "model", "--trust-llama-server")
+    config_file.write_text((await run_command("fingerprint", *options, cwd=tmp_path)).stdout)
+    command = ("calibrate", "--config", config_file, "--model", "model", "--model-file", model_file)
+    command += ("--answers-file", answers_file, "--answer-count", 4)
+
+    other_server = await start_server(model=write_model(tmp_path / "other.gguf", seed=1))
+    result = await run_command(*command, "--llama-server", other_server.url, expected_code=1)
+    assert "the GGUF file differs" in result.stderr
+    result = await run_command(*command, "--llama-server", server.url, expected_code=1)
+    assert "write more answers" in result.stderr
+
+    async with open_answer_writer(server.client, None) as writer:
+        answer = await writer.write_answer(CalibrationRequest(build_request(temperature=0, ignore_eos=True), 600, []))
+    answers_file.write_bytes(answers_file.read_bytes() + (msgspec.json.encode(answer) + b"\n") * 20)
+    output = (await run_command(*command)).stdout
+    assert "# answer_count: 24\n" in output
+    [entry] = msgspec.convert(tomllib.loads(config_file.read_text() + output)["models"], list[ModelConfig])
+    assert entry.audit.limits == MIN_LIMITS
