@@ -21,7 +21,7 @@ from audit.records import write_record
 from audit.upgrade import WEIGHT_OPTIONS, Releases, UpgradeRunner
 
 DEFECT_PATTERN = re.compile(r"router process failed|Traceback \(most recent|settlement conflict")
-CHILD_EXIT_PATTERN = re.compile(r'^.*"(?:router process|ledger service|postgres|etcd|Patroni) exited.*', re.MULTILINE)
+CHILD_EXIT_PATTERN = re.compile(r'^.* "(?:router process|ledger service|postgres|etcd|Patroni) exited.*', re.MULTILINE)
 
 
 def build_isolated_command(arguments: list[str]) -> list[str]:
