@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from audit.cluster import REPOSITORY
 from audit.promises import print_promises
 from audit.report import check_directories
 
@@ -23,10 +24,12 @@ def check_release(options: argparse.Namespace) -> bool:
     start_time, directory = time.time(), options.output_directory
     directory.mkdir(parents=True)
     verdicts, failures, mutation = [], [], None
-    for name, run_options in RUNS.items():
+    commit = subprocess.check_output(["git", "rev-parse", "--short", options.commit], cwd=REPOSITORY, text=True).strip()
+    for index, (name, run_options) in enumerate(RUNS.items()):
         log_file = directory / f"{name}.log"
-        print(f"running {name}; its faults and its report are in {log_file}", flush=True)
-        arguments = ["--seed", options.seed, "--commit", options.commit, "--output-directory", directory / name]
+        seed = options.seed + 1000 * index
+        print(f"running {name} with {commit=} and {seed=}; its faults and its report are in {log_file}", flush=True)
+        arguments = ["--seed", seed, "--commit", commit, "--output-directory", directory / name]
         if exit_code := start_command(log_file, "local", *arguments, *COMMON_OPTIONS, *run_options).wait():
             failures.append(f"the run {name} failed with {exit_code=}")
             continue
