@@ -82,6 +82,7 @@ class WorkerRow(TableRow):
     standby_count: Int32
     has_free_standby_slot: bool
     extra_token_count: Int32
+    last_slot_token_count: Int32
     gaps_per_second: float
 
 

@@ -137,6 +137,20 @@ def test_hit_takes_an_extra_sequence_of_a_full_fleet_if_it_fits(shared_context_t
     assert (blocker.is_finished, bool(miss.token_ids), bool(hit.token_ids)) == (False, False, is_accepted)
 
 
+@pytest.mark.parametrize(("max_tokens", "gets_fast_worker"), [(300, True), (2500, False)])
+def test_new_stream_leaves_a_workers_last_slot_if_no_hit_would_fit_beside_it(max_tokens, gets_fast_worker):
+    fields = {"slot_count": 1, "extra_sequence_count": 2}
+    cluster = start_cluster([1, 0, 0], shared_context_tokens=3000, decode_tokens_per_second=60, **fields)
+    cluster.add_worker(router=cluster.routers[0], shared_context_tokens=8000, decode_tokens_per_second=40, **fields)
+    cluster.advance_time(2)
+    cluster.routers[0].select_process().core._sessions.cache_index.later_turn_share = 0.5
+    cluster.advance_time(5)
+
+    client = run_turn(cluster, max_tokens=max_tokens)
+
+    assert (list_jobs(cluster, client)[0][0] is cluster.workers[0]) == gets_fast_worker
+
+
 def test_holder_with_a_long_prefill_queue_is_passed_over():
     cluster = start_cluster([2, 2, 2], slot_count=4)
     first = run_turn(cluster)

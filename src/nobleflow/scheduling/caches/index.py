@@ -1,7 +1,8 @@
 """Which worker has each recent prompt cached, and how often prompts are continued. See journal/conversations.md."""
 
 from collections import OrderedDict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from itertools import repeat
 from math import inf
 
 from msgspec import Struct
@@ -74,11 +75,15 @@ class CacheIndex:
 
     def find_conversation_key(self, request: NewStream, excluded_worker_ids: Collection[str] = ()) -> int:
         """Return the key of the longest cached prefix, or 0."""
-        for key in reversed(list_prefix_keys(request.generation_request) if self._holders else ()):
-            holder = self._holders.get((request.wallet_id, key))
-            if holder and self._is_usable(holder, excluded_worker_ids):
-                return key
+        keys = list_prefix_keys(request.generation_request) if self._holders else []
+        for name in self._find_known_prompts(request.wallet_id, keys):
+            if self._is_usable(self._holders[name], excluded_worker_ids):
+                return name[1]
         return 0
+
+    def _find_known_prompts(self, wallet_id: str, keys: list[int]) -> Iterator[tuple[str, int]]:
+        """The longest is first."""
+        return filter(self._holders.__contains__, zip(repeat(wallet_id), reversed(keys)))
 
     def find_holder(self, request: RequestSlot) -> Holder | None:
         holder = self._holders.get((request.wallet_id, request.conversation_key)) if request.conversation_key else None
@@ -96,7 +101,7 @@ class CacheIndex:
         """A stream's first job `is_new_turn`, and counts toward the reuse ratios."""
         if not (keys := list_prefix_keys(generation_request)):
             return None
-        previous = next(filter(None, (self._holders.get((wallet_id, key)) for key in reversed(keys))), None)
+        previous = next(map(self._holders.__getitem__, self._find_known_prompts(wallet_id, keys)), None)
         if is_new_turn:
             self.later_turn_share += ((previous is not None) - self.later_turn_share) / _REUSE_WINDOW_TURNS
             self._reuse_ratios[previous is not None].record_turn()

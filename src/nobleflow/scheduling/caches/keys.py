@@ -3,7 +3,7 @@
 import hashlib
 import zlib
 from bisect import bisect_right
-from itertools import accumulate
+from itertools import accumulate, count, pairwise, starmap
 
 import msgspec
 from msgspec import Raw, Struct
@@ -13,6 +13,7 @@ _MAX_MESSAGE_KEYS = 32
 _ARRAY_HEADER_BYTES = {0xDC: 3, 0xDD: 5}
 _BLOCK_ENDS = list(accumulate(range(400), lambda end, _: end + max(32, end // 32), initial=32))
 """Token ids have no boundaries. A key omits at most 3% of a prompt, and a long prompt has few keys."""
+_BLOCKS = list(starmap(slice, pairwise([0, *_BLOCK_ENDS])))
 
 
 class _Message(Struct, gc=False):
@@ -31,17 +32,16 @@ _decode_prompt = msgspec.msgpack.Decoder(_Prompt).decode
 def list_prefix_keys(generation_request: bytes) -> list[int]:
     """Return the checksums of some prefixes, the shortest first. A prompt's last key is among its extensions' keys."""
     prompt = _decode_prompt(generation_request)
-    blocks: list[Raw | bytes | memoryview]
     if prompt.prompt_token_ids:
         data = memoryview(prompt.prompt_token_ids)
         data = data[_ARRAY_HEADER_BYTES.get(data[0], 1) :]
-        ends = _BLOCK_ENDS[: bisect_right(_BLOCK_ENDS, len(data))]
-        blocks = [data[start:end] for start, end in zip([0, *ends], ends, strict=False)]
-    else:
-        messages = [message.content for message in prompt.messages]
-        blocks = [b"".join(messages[:-_MAX_MESSAGE_KEYS]), *messages[-_MAX_MESSAGE_KEYS:]]
+        # A sum needs no Python for each of the many blocks. Their indexes are the seeds, so that their order matters.
+        blocks = map(data.__getitem__, _BLOCKS[: bisect_right(_BLOCK_ENDS, len(data))])
+        return list(accumulate(map(zlib.crc32, blocks, count())))
+    messages = [message.content for message in prompt.messages]
+    contents: list[Raw | bytes] = [b"".join(messages[:-_MAX_MESSAGE_KEYS]), *messages[-_MAX_MESSAGE_KEYS:]]
     key = 0
-    return [key := zlib.crc32(block, key) for block in blocks if block]
+    return [key := zlib.crc32(content, key) for content in contents if content]
 
 
 def compute_cache_scope(wallet_id: str, worker_id: str) -> bytes:

@@ -29,7 +29,7 @@ _SPEED_COST = 2.2
 
 It also grows with the typical prompt, because speed is then scarcer than slots.
 """
-_SPEED_COST_PER_HIT_WEIGHT = 13.0
+_SPEED_COST_PER_HIT_WEIGHT = 35.0
 _MAX_RELATIVE_SPEED = 8.0
 _DECODE_COST = 160.0
 """Times the worker's step time, which every token of the answer takes."""
@@ -45,6 +45,13 @@ Also times the delay of a standby's prefill, times the stall that its stream ris
 _LATE_SECONDS = 1.45
 _STANDBY_COST = 35.0
 """For each warm standby in an ordinary slot of the worker. Streams then gather on other workers."""
+_STANDBY_DISCOUNT_PER_LATER_TURN = 3.3
+"""Those workers are then full for their later turns."""
+_BLOCKED_HIT_COST = 45.0
+"""Times the share of later turns, for a worker's last slot if its memory would then fit no typical hit.
+
+So short contexts take the last slots, and later turns find an extra sequence. See journal/conversations.md.
+"""
 _GAP_COST = 8000.0
 """Times the worker's predicted gaps per second. Each stalls the stream, and a long one costs the worker its pay."""
 _MAX_GAP_COST = 300.0
@@ -82,8 +89,8 @@ def _create_bounds(rows: Sequence[WorkerRow], row_indexes: Integers) -> Floats:
     return np.full(len(row_indexes), inf)
 
 
-def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, now: float) -> Costs:
-    scale, work = pool.prefill_scale, compute_prefill_work(token_count) / pool.prefill_scale
+def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, request: RequestSlot, now: float) -> Costs:
+    scale, work = pool.prefill_scale, compute_prefill_work(request.context_token_count) / pool.prefill_scale
 
     def add_job_costs(worker: WorkerView, cost: float) -> float:
         prefill_seconds = work * worker.row.seconds_per_work
@@ -98,7 +105,10 @@ def build_first_costs(pool: PoolSnapshot, rows: WorkerRows, token_count: int, no
     speed_cost = _SPEED_COST + _SPEED_COST_PER_HIT_WEIGHT * pool.long_hit_weight
     medians = pool.median_seconds_per_work, pool.median_slot_count
     quick_seconds_per_work = 0.0 if pool.has_reserve else _QUICK_WORKER_SLOWNESS * pool.quick_seconds_per_work
-    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, pool.share_per_job, speed_cost)
+    standby_cost = _STANDBY_COST / (1 + _STANDBY_DISCOUNT_PER_LATER_TURN * pool.later_turn_share)
+    weights = pool.share_per_job, speed_cost, standby_cost, _BLOCKED_HIT_COST * pool.later_turn_share
+    needed_token_count = request.max_context_token_count + pool.hit_token_count
+    bounds = _bound_first_costs(*rows, work, scale, *medians, quick_seconds_per_work, *weights, needed_token_count)
     return bounds, add_job_costs
 
 
@@ -118,6 +128,9 @@ def _bound_first_costs(
     quick_seconds_per_work: float,
     share_per_job: float,
     speed_cost: float,
+    standby_cost: float,
+    blocked_hit_cost: float,
+    needed_token_count: float,
 ) -> Floats:
     costs = _create_bounds(rows, row_indexes)
     for index in range(len(row_indexes)):
@@ -127,7 +140,8 @@ def _bound_first_costs(
         prefill_seconds, stream_count = work * worker.seconds_per_work, worker.used_slot_count - worker.standby_count
         cost = _DECODE_COST * worker.ranked_step_seconds * (1 + _BATCH_SLOWDOWN * stream_count)
         is_slot_kept = worker.seconds_per_work < quick_seconds_per_work and worker.free_slot_count == 1 <= stream_count
-        cost += _STANDBY_COST * (worker.free_slot_count - worker.idle_slot_count + is_slot_kept)
+        cost += standby_cost * (worker.free_slot_count - worker.idle_slot_count) + _STANDBY_COST * is_slot_kept
+        cost += blocked_hit_cost * (0 < worker.last_slot_token_count < needed_token_count)
         cost = (cost + min(_GAP_COST * worker.gaps_per_second, _MAX_GAP_COST)) / scale
         speed = min(median_seconds_per_work / worker.seconds_per_work, _MAX_RELATIVE_SPEED)
         # Slots are declared, so more than the usual number must not make a worker cheaper.

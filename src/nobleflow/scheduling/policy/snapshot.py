@@ -23,6 +23,10 @@ class PoolSnapshot(NamedTuple):
     share_per_job: float = 0.0
     """Converts a worker's `recent_job_count` into its share of the pool's recent prompts."""
     has_reserve: bool = False
+    later_turn_share: float = 0.0
+    """Of the new streams on workers with a cache. The more there are, the more a full worker costs in misses."""
+    hit_token_count: float = 0.0
+    """The mean prompt plus `max_tokens` of recent later turns, which an extra sequence must fit."""
     long_hit_weight: float = 0.0
     """The share of later turns, times the excess of `prefill_scale` over 1. See journal/conversations.md.
 

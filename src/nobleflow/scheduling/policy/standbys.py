@@ -11,7 +11,9 @@ _STANDBY_SLOT_THRESHOLD_FACTOR = 0.38
 """A standby slot is of no use to a stream, so shorter contexts qualify for one."""
 _AMPLE_SHARE = 0.06
 """If fewer of the pool's slots are available, or idle, only ever longer contexts get a standby."""
-_AMPLE_SHARE_PER_HIT_WEIGHT = 1.2
+_AMPLE_SHARE_PER_LATER_TURN = 0.4
+"""Standbys slow the streams, which then fill more workers, and a later turn misses if its worker is full."""
+_AMPLE_SHARE_PER_HIT_WEIGHT = 2.5
 _MAX_DELAYED_SHARE = 0.16
 """It spreads the prefills at the alarm's start, and so limits the dip in throughput. Less protects streams later."""
 AT_RISK_FACTOR = 1.5
@@ -35,6 +37,7 @@ def compute_standby_thresholds(
     if available_share <= 0:
         return StandbyThresholds()
     ample_share = _AMPLE_SHARE + _AMPLE_SHARE_PER_HIT_WEIGHT * pool.long_hit_weight
+    ample_share += _AMPLE_SHARE_PER_LATER_TURN * pool.later_turn_share
     seconds = warm_standby_seconds * pool.prefill_scale
     work_per_second = 1 / pool.quick_seconds_per_work / sqrt(min(1, available_share / ample_share))
     standby_slot_count = count_prefill_tokens(0, seconds * work_per_second * _STANDBY_SLOT_THRESHOLD_FACTOR)

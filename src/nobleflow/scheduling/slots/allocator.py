@@ -28,8 +28,8 @@ _BUSY_POOL_SLOT_COUNT = 48
 _MAX_COMPARED_VICTIM_COUNT = 16
 _MAX_UNMASKED_COUNT = 8
 """More excluded workers are removed before a search, which would otherwise compute each one's cost."""
-_HIT_SLACK_SECONDS = 0.5
-"""Unless a stream is stalled, a hit may be this much later than a miss, because it saves the fleet a prefill."""
+_HIT_SLACK_SECONDS, _HIT_SLACK_SHARE = 0.5, 0.25
+"""Unless a stream is stalled, a hit may be later than a miss by both of these, because it saves the fleet a prefill."""
 _REVIEW_SECONDS = 1.0
 """A review reads the loads of half of all pools, and the history of each local worker."""
 
@@ -212,7 +212,7 @@ class SlotAllocator:
             reserved_count = POLICIES[request.priority].uses_extra_sequences * request.max_context_token_count or inf
             costs = placement.build_replacement_costs(pool.get_rows(), token_count, reserved_count, target_seconds, now)
         elif config.interference_limit:
-            costs = placement.build_first_costs(pool.snapshot, pool.get_rows(), token_count, now)
+            costs = placement.build_first_costs(pool.snapshot, pool.get_rows(), request, now)
         else:
             random_costs = [self._random.random() if worker.free_slot_count else inf for worker in pool.workers]
             costs = np.array(random_costs), lambda _, cost: cost
@@ -238,9 +238,10 @@ def _prefers_holder(
     """Without `other`, the pool has no slot for such a request, so only a stream's extra sequence remains."""
     if other is None:
         return request.priority is not Priority.STANDBY and not holder.free_slot_count
-    slack_seconds = 0.0 if request.priority is Priority.HANDOFF else _HIT_SLACK_SECONDS
-    seconds = _predict_ready_seconds(holder, request, cached_count, now)
-    return seconds <= _predict_ready_seconds(other, request, 0, now) + slack_seconds
+    max_seconds = _predict_ready_seconds(other, request, 0, now)
+    if request.priority is not Priority.HANDOFF:
+        max_seconds += _HIT_SLACK_SECONDS + _HIT_SLACK_SHARE * max_seconds
+    return _predict_ready_seconds(holder, request, cached_count, now) <= max_seconds
 
 
 def _predict_ready_seconds(worker: WorkerState, request: RequestSlot, cached_count: int, now: float) -> float:

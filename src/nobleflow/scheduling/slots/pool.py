@@ -88,6 +88,7 @@ class WorkerPool:
         self._losses = LossMonitor(config.usual_loss_share_per_minute)
         self._first_prefills: dict[Job, WorkerState] = {}
         self._typical_prefill_work = self.snapshot.typical_prefill_work
+        self._hit_token_count = 0.0
         self._idle_slot_count = self._standby_slot_count = 0
         self._delay_budget, self._grants_standbys = 0.0, False
         self.lends_ordinary_slots = False
@@ -185,6 +186,9 @@ class WorkerPool:
         worker.record_job(is_standby=request.priority is Priority.STANDBY)
         if request.priority is Priority.STANDBY:
             self._delay_budget -= worker.stream_count
+        elif request.conversation_key:
+            token_count = min(request.max_context_token_count, self.model.context_tokens)
+            self._hit_token_count += (token_count - self._hit_token_count) / _RECENT_JOB_COUNT
 
     def record_new_stream(self, job: Job, worker: WorkerState) -> None:
         ratio = compute_prefill_work(job.context_token_count) / self._typical_prefill_work
@@ -387,6 +391,8 @@ class WorkerPool:
             median_low(worker.slot_count for worker in workers),
             1 / min(max(job_count, _RECENT_JOB_COUNT / 10), _RECENT_JOB_COUNT),
             has_reserve=reserve_count > 0,
+            later_turn_share=later_turn_share,
+            hit_token_count=self._hit_token_count,
             long_hit_weight=min(later_turn_share * (prefill_scale - 1), _MAX_LONG_HIT_WEIGHT),
         )
         # The reserve is quickest for the shortest context that is worth a standby.

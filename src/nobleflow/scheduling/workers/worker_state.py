@@ -137,13 +137,17 @@ class WorkerState:
         row.has_free_standby_slot = self.has_free_standby_slot
         if self._extra_sequence_count:
             row.extra_token_count = self.extra_token_count = self._count_extra_tokens(limit)
+            row.last_slot_token_count = self._count_unreserved_tokens() if self.free_slot_count == 1 else 0
 
     def _count_extra_tokens(self, slot_limit: int) -> int:
         slot_count = self._declared_slot_counts[0]
         max_stream_count = min(slot_count + self._extra_sequence_count, slot_limit)
         if self.free_slot_count or not self.is_usable or not slot_count <= self.stream_count < max_stream_count:
             return 0
-        slot_token_count = self._shared_token_count // slot_count
+        return self._count_unreserved_tokens()
+
+    def _count_unreserved_tokens(self) -> int:
+        slot_token_count = self._shared_token_count // self._declared_slot_counts[0]
         jobs = (job for job in self.jobs.values() if job.holds_slot and not job.is_standby)
         return max(0, self._shared_token_count - sum(job.max_context_token_count or slot_token_count for job in jobs))
 
