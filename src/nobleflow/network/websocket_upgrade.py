@@ -60,8 +60,9 @@ async def connect_websocket(
     )
     tcp_socket = await connect_socket(parsed_url.host, parsed_url.port)
     handle_tcp_connected()
+    observer = (_TlsReadObserver if parsed_url.is_secure else _ReadObserver)(protocol, handle_read)
     await asyncio.get_running_loop().create_connection(
-        lambda: _UpgradeResponseFilter(_ReadObserver(protocol, handle_read)),
+        lambda: _UpgradeResponseFilter(observer),
         sock=tcp_socket,
         ssl=(ssl_context or True) if parsed_url.is_secure else None,
         server_hostname=parsed_url.host if parsed_url.is_secure else None,
@@ -99,6 +100,34 @@ class _ReadObserver(asyncio.BufferedProtocol):
         return self._protocol.eof_received()
 
 
+class _TlsReadObserver(_ReadObserver):
+    """asyncio decrypts one buffer in each pass of its loop, and discards the rest when the connection ends.
+
+    So this buffer holds all that one read of the socket can yield. It is used only within a callback.
+    """
+
+    _BUFFER = memoryview(bytearray(512 << 10))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport
+        super().connection_made(transport)
+
+    def get_buffer(self, sizehint: int) -> "ReadableBuffer":
+        return self._BUFFER
+
+    def buffer_updated(self, nbytes: int) -> None:
+        _feed_data(self._protocol, self._transport, bytes(self._BUFFER[:nbytes]))
+        self._handle_read()
+
+
+def _feed_data(protocol: asyncio.BufferedProtocol, transport: asyncio.BaseTransport, data: bytes) -> None:
+    while data and not transport.is_closing():
+        buffer = memoryview(protocol.get_buffer(len(data)))
+        byte_count = min(len(buffer), len(data))
+        buffer[:byte_count], data = data[:byte_count], data[byte_count:]
+        protocol.buffer_updated(byte_count)
+
+
 class _UpgradeResponseFilter(asyncio.Protocol):
     """Reads the response's head, and then gives the transport to `protocol`."""
 
@@ -120,12 +149,7 @@ class _UpgradeResponseFilter(asyncio.Protocol):
             self._transport.close()
         elif separator:
             self._transport.set_protocol(self._protocol)
-            data = _normalize_response_head(head) + separator + frames
-            while data and not self._transport.is_closing():
-                buffer = memoryview(self._protocol.get_buffer(len(data)))
-                byte_count = min(len(buffer), len(data))
-                buffer[:byte_count], data = data[:byte_count], data[byte_count:]
-                self._protocol.buffer_updated(byte_count)
+            _feed_data(self._protocol, self._transport, _normalize_response_head(head) + separator + frames)
 
 
 def _normalize_response_head(head: bytes) -> bytes:

@@ -52,7 +52,9 @@ class ModelStore:
             return self._verified_file[1]
         file = await asyncio.to_thread(self._find_copy, source)
         if file is None and self._own_file:
-            raise WorkerError(f"model_file={self._own_file} is missing, or does not have sha256={source.sha256}")
+            raise WorkerError(
+                f"model_file={self._own_file} is missing, or does not have sha256={source.sha256[:16]}..."
+            )
         try:
             file = file or await self._download_file(source)
         except (aiohttp.ClientError, TimeoutError) as error:
@@ -91,7 +93,9 @@ class ModelStore:
             file.unlink(missing_ok=True)
             if offset:  # A power loss may have damaged the earlier part.
                 raise BackEndUnavailableError(f"the resumed download of {source.url} is damaged, and starts again")
-            raise WorkerError(f"the file at {source.url} does not have sha256={source.sha256}; tell the operator")
+            raise WorkerError(
+                f"the file at {source.url} does not have sha256={source.sha256[:16]}...; tell the operator"
+            )
         return file
 
     async def _fetch_bytes(self, source: ModelSource, output: BinaryIO) -> None:

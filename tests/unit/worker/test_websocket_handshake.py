@@ -2,13 +2,21 @@
 
 import asyncio
 import contextlib
+import socket
+import threading
 from types import SimpleNamespace
 
 import pytest
 
+from nobleflow.api.http.head_parser import HeadParser
+from nobleflow.api.http.messages import encode_response_head
+from nobleflow.api.http.websocket import build_upgrade_headers
+from nobleflow.connections.websocket_frames import BINARY, encode_websocket_frame
+from nobleflow.network.tls import create_client_context, create_server_context
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.worker import WORKER_PATH, Stop, encode_frame
 from nobleflow.worker.websocket import WebSocketDialer
+from tests.support.certificates import create_certificates
 from tests.support.unit.api import HELLO, SECRETS, Endpoint
 from tests.support.waiting import wait_until
 
@@ -99,3 +107,36 @@ async def test_only_the_routers_refusal_of_the_credential_is_permanent(
 ) -> None:
     failure = await dial_through_proxy(endpoint, request_change, response_change)
     assert failure is not None and expected_text in failure[0] and failure[1] == is_permanent
+
+
+async def test_long_last_frame_arrives_over_tls_although_the_connection_ends_with_it(tmp_path) -> None:
+    """A rejection with the routers' model entries is such a frame."""
+
+    def serve_connection() -> None:
+        with server_context.wrap_socket(server.accept()[0], server_side=True) as tls_socket:
+            head, _ = HeadParser().parse_data(tls_socket.recv(1 << 16))
+            headers = build_upgrade_headers(head)
+            tls_socket.sendall(encode_response_head(101, headers, is_http_1_1=True, keeps_connection=True))
+            tls_socket.recv(1 << 16)
+            tls_socket.sendall(encode_websocket_frame(BINARY, bytes(20_000)))
+        has_closed.set()
+
+    def send_hello() -> None:
+        connection.send(encode_frame(HELLO))
+        has_closed.wait(1)  # The event loop then finds the frame and the end of the input together.
+
+    certificates, has_closed, frames, failures = create_certificates(tmp_path), threading.Event(), [], []
+    server_context = create_server_context(certificates.cert_file, certificates.key_file)
+    listener = SimpleNamespace(
+        handle_tcp_connected=lambda: None,
+        handle_partial_data=lambda: None,
+        handle_open=send_hello,
+        handle_data=frames.append,
+        handle_close=lambda *failure: failures.append(failure),
+    )
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        dialer = WebSocketDialer("credential", create_client_context(certificates.ca_file))
+        connection = dialer.dial(f"wss://127.0.0.1:{server.getsockname()[1]}", listener)
+        await asyncio.to_thread(serve_connection)
+        await wait_until(lambda: failures)
+    assert list(map(len, frames)) == [20_000]
