@@ -65,6 +65,16 @@ GATED_CHANGES = {
         f"protocol.ledger.ReserveResult.status has the ungated addition {status!r}": 2
         for status in ("budget_exceeded", *get_args(KeyRefusal))
     },
+    # Only the log suspends a worker.
+    **{
+        f"{field} has the ungated addition {kind!r}": 2
+        for field in (
+            "router.admin.peer_calls.CheckRevocation.entry",
+            "router.admin.peer_calls.RevocationPage.entries",
+            "revocation file",
+        )
+        for kind in ("suspended", "reinstated")
+    },
 }
 """By a message of `find_incompatibilities`, the cluster version from which the source writes that change."""
 _EXPANDING_STATEMENT = re.compile(r"\s*(CREATE (TABLE|INDEX|VIEW) (?!.*REFERENCES).*)?", re.DOTALL)

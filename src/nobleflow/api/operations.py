@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from nobleflow.protocol.audits import AuditBacklog
 from nobleflow.protocol.standing import WorkerStatus
 from nobleflow.protocol.versions import FIRST_VERSION, VersionRange
 
@@ -113,6 +114,8 @@ class ClusterStatus(Struct):
     """Only for the query `ledger_nodes=true`, because a node that is down delays the answer."""
     differing_settings: list[SettingValue] = []
     models: list[ModelStatus] = []
+    audits: AuditBacklog | None = None
+    """With `ledger_nodes`, if a model has audits and the ledger answers."""
 
     def has_config_problem(self) -> bool:
         """A setting that awaits a restart is none: it is the usual state before a rolling restart."""

@@ -1,6 +1,7 @@
 """Parsing and validation of requests, shared by all encodings. Nothing is reserved before it has passed."""
 
 import hashlib
+import os
 import re
 from collections.abc import Sequence
 from typing import Annotated
@@ -13,6 +14,7 @@ from nobleflow.api.context import ApiContext
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.routing import Request
 from nobleflow.dataplane.prompts import pack_token_ids
+from nobleflow.protocol.audits import StreamAudit
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import (
@@ -42,6 +44,8 @@ NO_TOKEN_IDS = Raw(b"null")
 
 _BYTES_PER_TOKEN_ESTIMATE = 4
 _TEMPLATE_TOKENS_PER_MESSAGE = 4
+_RANDOM_SEED = (1 << 32) - 1
+"""With it, or with -1, a request asks for a random seed, as in llama-server."""
 _OFFSET_PATTERN = re.compile(r"-1|[0-9]{1,9}")
 
 _encode_msgpack = msgspec.msgpack.Encoder().encode
@@ -198,8 +202,18 @@ class ParsedRequest:
         self.new_stream.max_tokens = _choose_max_tokens(model, min_token_count, self._max_tokens)
         self.new_stream.prompt_token_estimate = min(estimate, model.context_tokens)
         self.new_stream.context_tokens = model.context_tokens
+        request = self._generation_request
         if model.sampling:
-            request = self._generation_request.apply_defaults(model.sampling)
+            request = request.apply_defaults(model.sampling)
+        if model.audit:
+            # The kernel's generator, because a worker that sees the seeds must learn nothing about the sample.
+            seed, draw = divmod(int.from_bytes(os.urandom(8)), 1 << 32)
+            if request.seed is None or request.seed % (1 << 32) == _RANDOM_SEED:
+                request = msgspec.structs.replace(request, seed=seed % _RANDOM_SEED)
+            request = msgspec.structs.replace(request, is_auditable=True)
+            is_drawn = draw < model.audit.sample_ratio * (1 << 32)
+            self.new_stream.audit = StreamAudit(is_drawn, is_enforced=model.audit.limits is not None)
+        if request is not self._generation_request:
             self.new_stream.generation_request = _encode_msgpack(request)
 
 

@@ -131,6 +131,8 @@ class _WorkerSocket:
     def reject_if_revoked(self) -> None:
         if reason := self._endpoint.revocations.find_worker_refusal(self._credential):
             self._reject(reason, is_permanent=True)
+        elif reason := self._endpoint.revocations.find_suspension(self._credential.worker_id):
+            self._reject(reason)
         elif self._endpoint.revocations.is_credential_unknown(self._credential):
             self._reject(f"credential_id={self._credential.credential_id!r} is not among this worker's known reissues")
 

@@ -313,6 +313,13 @@ class WorkerRecord(Record, kw_only=True, tag="worker"):
     prefill_tokens_per_second: float | None = None
     decode_tokens_per_second: float | None = None
     """The real speeds, with one job and no fault."""
+    lie: str | None = None
+    has_refused_falsely: bool = False
+    audit_state: str = ""
+    suspension_count: int = 0
+    clawed_back: int = 0
+    withheld: int = 0
+    """These four are read with `earnings`."""
 
 
 class WalletRead(Record, tag="wallet"):

@@ -151,6 +151,8 @@ class _Host:
         client = self._client
         # Waiting at a barrier that is far in the future is how a host learns that another has failed.
         await client.wait_at_barrier("drained", start_time + self._settings.workload.duration_s - time.monotonic())
+        if self._settings.workload.audit:
+            await client.wait_at_barrier("ended")
         await client.wait_at_barrier("settled")
         while any(process.exitcode is None for process in self._processes):
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from nobleflow.protocol.generation import MAX_ANSWER_TOKENS, SIMULATED_MODEL
 from nobleflow.protocol.worker import MAX_SLOTS
+from nobleflow.worker.simulated_text import SimulatedLie
 
 MAX_WORKLOAD_BYTES = 1 << 20
 MAX_LAST_CONTINUE_SHARE = 0.99
@@ -167,6 +168,7 @@ class WorkerClass(Section, frozen=True):
     declared_speed_factor: Annotated[float, Meta(ge=0.1, le=100)] = 1.0
     standby_slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] = 0
     cache_tokens: Annotated[int, Meta(ge=0, le=100_000_000)] = 0
+    lie: SimulatedLie | None = None
 
 
 class Cache(Section, frozen=True):
@@ -195,6 +197,12 @@ class Fleet(Section, frozen=True):
                 )
         _require_sum_of_one("the shares of classes", [worker_class.share for worker_class in self.classes])
         _require_unique("classes", [worker_class.name for worker_class in self.classes])
+
+
+class Audit(Section, frozen=True):
+    sample_ratio: Annotated[float, Meta(gt=0, le=1)]
+    suspension_s: Count = 600
+    auditor_kill_interval_s: Annotated[float, Meta(ge=5, le=1e15)] | None = None
 
 
 class BaseFault(Section, frozen=True, kw_only=True, tag_field="kind"):
@@ -302,12 +310,16 @@ class Workload(Section, frozen=True):
     faults: list[AnyWorkerFault | AnyNodeFault] = []
     floods: Annotated[list[Flood], Meta(max_length=255)] = []
     zone_count: Annotated[int, Meta(ge=0, le=1000)] = 0
+    audit: Audit | None = None
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
             raise ValueError(f"warmup_s={self.warmup_s:g} must be less than duration_s={self.duration_s:g}")
         if self.conversations is not None:
             self.conversations.check_prompt_limit(self.requests)
+        has_liars = any(worker_class.lie for worker_class in self.fleet.classes)
+        if has_liars and (self.audit is None or self.clients.constrained_share):
+            raise ValueError("a class with `lie` requires `audit`, and excludes constrained_share")
         _require_unique("faults", [UNAFFECTED, *(fault.name for fault in self.faults)])
         _require_unique("floods", [flood.name for flood in self.floods])
         class_names = [worker_class.name for worker_class in self.fleet.classes]

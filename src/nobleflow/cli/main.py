@@ -26,6 +26,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
     "usage": ("router", ("usage",)),
     "volunteers": ("router", ("volunteer",)),
     "invitations": ("router", ("invitation",)),
+    "auditor": ("router", ("auditor", "audit")),
     "receipts": ("router", ("receipt",)),
     "bench": ("bench", ("bench", "bench-host", "bench-describe", "bench-pool")),
     "check": ("router", ("check",)),

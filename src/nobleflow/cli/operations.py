@@ -90,6 +90,9 @@ def show_status(
         print()
         stalls = {"stall_p50_seconds": status.stall_seconds.p50, "stall_p99_seconds": status.stall_seconds.p99}
         print_record({"cluster_version": status.cluster_version} | asdict(status.totals) | stalls, as_json=False)
+        if status.audits:
+            print()
+            print_record({f"audit_{name}": value for name, value in asdict(status.audits).items()}, as_json=False)
         if status.unavailable_segments:
             print()
             print_table(["unavailable segment"], [[segment] for segment in status.unavailable_segments])

@@ -148,13 +148,14 @@ def list_balances(
     min_amount: Annotated[int, typer.Option(min=1, help="Omit a worker that is owed less.")] = 1,
     as_json: JsonOption = False,
 ) -> None:
-    """List what each worker is owed. With --json, that is the file for `payouts`."""
+    """List what each worker is owed, less the pay that awaits audits. With --json, that is the file for `payouts`."""
 
     async def read_pages(client: LedgerClient) -> list[Payout]:
         payouts: list[Payout] = []
         operation = ListWorkerAccounts(None, MAX_BULK_ITEMS)
         while page := (await client.execute(operation, COMMAND_TIMEOUT_SECONDS)).accounts:
-            payouts += (Payout(account.worker_id, account.balance) for account in page if account.balance >= min_amount)
+            amounts = ((account.worker_id, account.balance - account.withheld) for account in page)
+            payouts += (Payout(worker_id, amount) for worker_id, amount in amounts if amount >= min_amount)
             operation = ListWorkerAccounts(page[-1].worker_id, MAX_BULK_ITEMS)
         return payouts
 

@@ -48,6 +48,7 @@ from nobleflow.worker.pause import PauseRequests
 from nobleflow.worker.runner import WorkerRunner, find_first_error
 from nobleflow.worker.simulated import SimulatedBackEnd, SimulatedGenerator
 from nobleflow.worker.simulated_cache import create_typical_cache
+from nobleflow.worker.simulated_text import SimulatedLie
 from nobleflow.worker.status import Event
 from nobleflow.worker.threads import DaemonExecutor
 
@@ -86,6 +87,7 @@ def run_worker(
         ),
     ] = None,
     simulate: Annotated[bool, declare_option("simulate", "Write random words, for a test cluster.")] = False,
+    simulated_lie: Annotated[SimulatedLie | None, declare_option("simulated-lie", "To test the audits.")] = None,
     prefill_tokens_per_second: Annotated[
         float, declare_option("prefill-tokens-per-second", "Simulated prefill speed.", min=0.01, max=1e9)
     ] = 4000.0,
@@ -167,6 +169,7 @@ def run_worker(
         generator = SimulatedGenerator(
             profile, clock=time, timers=asyncio.get_running_loop(), random=Random(), cache=cache
         )
+        generator.lie = simulated_lie
         await create_runner(SimulatedBackEnd(generator)).run()
 
     async def serve_llama_model(url: str, model: str) -> None:

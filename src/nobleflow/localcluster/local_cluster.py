@@ -65,6 +65,7 @@ class LocalCluster:
         self.routers: list[RouterNode] = []
         self.ledger_nodes: list[LedgerNode] = []
         self.workers: list[WorkerNode] = []
+        self.auditors: list[Node] = []
         self.tls_context: ssl.SSLContext | None = None
         """With `config.tls`, a client context that trusts the nodes."""
         self._authority: CertificateAuthority | None = None
@@ -80,7 +81,7 @@ class LocalCluster:
 
     @property
     def nodes(self) -> list[Node]:
-        return [*self.routers, *self.ledger_nodes, *self.workers]
+        return [*self.routers, *self.ledger_nodes, *self.workers, *self.auditors]
 
     @property
     def router_urls(self) -> list[str]:
@@ -182,6 +183,13 @@ class LocalCluster:
         [worker] = await self._start_workers(1, routers, options or {})
         self._write_cluster_file()
         return worker
+
+    async def add_auditor(self, options: Options | None = None) -> Node:
+        auditor = self._factory.create_auditor(f"auditor-{len(self.auditors)}", options or {})
+        self.auditors.append(auditor)
+        auditor.start()
+        await self.wait_until_ready([auditor])
+        return auditor
 
     async def add_router(self) -> RouterNode:
         router = self._factory.create_joining_router(self.routers, self.ledger_nodes)
@@ -289,7 +297,7 @@ class LocalCluster:
     async def _stop_nodes(self) -> None:
         self.cluster_file.unlink(missing_ok=True)
         # Routers lose nothing in a crash, and a drain has no router to hand over to.
-        await self.kill([node for node in [*self.workers, *self.routers] if node.was_started])
+        await self.kill([node for node in [*self.auditors, *self.workers, *self.routers] if node.was_started])
         # PostgreSQL releases its shared memory only in an orderly shutdown.
         ledger_nodes = [node for node in self.ledger_nodes if node.was_started]
         for node in ledger_nodes:
@@ -313,6 +321,8 @@ class LocalCluster:
                 return await self._find_replication_problem(node) if self.config.ledger == "postgres" else None
         except (aiohttp.ClientError, LedgerUnavailableError, TimeoutError) as error:
             return repr(error)
+        if node in self.auditors:
+            return None if "auditor started" in node.read_log() else "no models from a router"
         return None if _WORKER_CONNECTED_EVENT.search(node.read_log()) else "no connection to a router"
 
     async def _find_replication_problem(self, node: LedgerNode) -> str | None:

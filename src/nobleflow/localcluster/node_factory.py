@@ -10,7 +10,7 @@ from nobleflow.localcluster.config import ClusterConfig, Options
 from nobleflow.localcluster.directory import ClusterDirectory, write_private_file
 from nobleflow.localcluster.disk import Disk, LoopDisk
 from nobleflow.localcluster.network import Network
-from nobleflow.localcluster.node import LedgerNode, RouterNode, WorkerNode
+from nobleflow.localcluster.node import LedgerNode, Node, RouterNode, WorkerNode
 from nobleflow.localcluster.ports import PortAllocator
 from nobleflow.protocol.credentials import Secrets, compute_max_slots, sign_worker_credential
 
@@ -89,6 +89,20 @@ class NodeFactory:
             node_id=worker_id,
             command=build_command("worker", options={**defaults, **self._config.worker_options, **options}),
             log_file=self._directory.get_log_file(worker_id),
+            cleanup_process=self._cleanup_process,
+        )
+
+    def create_auditor(self, auditor_id: str, options: Options) -> Node:
+        """It finds the other nodes in cluster.json."""
+        defaults: dict[str, object] = {"data_dir": self._config.directory}
+        if "model_file" not in options:
+            defaults["simulate"] = True
+        if self._authority:
+            defaults["tls_ca_file"] = self._authority.ca_file
+        return Node(
+            node_id=auditor_id,
+            command=build_command("auditor", options={**defaults, **options}),
+            log_file=self._directory.get_log_file(auditor_id),
             cleanup_process=self._cleanup_process,
         )
 

@@ -1,8 +1,17 @@
-"""The `audit` table of a model's entry. See docs/audits.md."""
+"""The `audit` table of a model's entry, and what routers and the ledger store for audits. See docs/audits.md."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+
+AUDITS_CLUSTER_VERSION = 2
+PROBATION_PASS_COUNT = 10
+"""Every answer of a worker is sampled until it has passed this often."""
+
+AuditState = Literal["", "probation", "trusted", "suspended", "convicted"]
+"""It is empty for a worker that has never served an audited model."""
+SampleOutcome = Literal["passed", "failed", "undecided", "reported", "skipped", "reversed"]
+"""`reported` is a failure that has no consequence. `reversed` ends the sample of a convicted worker."""
 
 
 class AuditLimits(Struct, frozen=True, forbid_unknown_fields=True):
@@ -18,3 +27,102 @@ class ModelAudit(Struct, frozen=True, forbid_unknown_fields=True):
     sample_ratio: Annotated[float, Meta(gt=0, le=1)] = 0.01
     limits: AuditLimits | None = None
     """Without them the model is uncalibrated, and its audits only report."""
+    suspension_seconds: Annotated[int, Meta(ge=1, le=1 << 30)] = 600
+    """After one failure. It should exceed the resume window, so that the worker's open streams are audited first."""
+
+
+class StreamAudit(Struct, array_like=True, frozen=True, gc=False):
+    """What a stream of an audited model journals. No worker learns it."""
+
+    is_drawn: bool
+    """The stream is in the random sample."""
+    is_enforced: bool
+    """The model had limits."""
+
+
+class SettledAnswer(Struct, array_like=True, gc=False):
+    """What a settlement tells the ledger about a stream of an audited model."""
+
+    audit: StreamAudit
+    worker_ids: list[str]
+    """Those that wrote tokens or ended the answer, or with `is_refusal` those that called the prompt invalid."""
+    is_refusal: bool = False
+
+
+class Evidence(Struct, array_like=True, gc=False):
+    """What the journal keeps of a sampled stream, in its archive item. So it expires and is deleted with the answer."""
+
+    generation_request: bytes
+    fingerprint_digest: bytes
+    has_stop_token: bool
+    token_ids: bytes = b""
+    """Little-endian uint32. They are set only in the answer to a query."""
+
+
+class Sample(Struct, array_like=True, gc=False):
+    """A stream that awaits its verdict on one worker."""
+
+    receipt: str
+    model: str
+    created_at: int
+    settled_at: int
+    earned: int
+    """The worker's `AuditedPay.earned` after this stream."""
+    is_enforced: bool
+    is_refusal: bool
+
+
+class MarginPool(Struct, array_like=True, frozen=True, gc=False):
+    """The margins of a worker's answers that were too short for a verdict."""
+
+    model: str = ""
+    token_count: int = 0
+    nonzero_margins: tuple[float, ...] = ()
+
+
+class WorkerAudit(Struct, array_like=True, gc=False):
+    """A worker's audits, as the ledger stores them."""
+
+    worker_id: str
+    samples: list[Sample] = []
+    pool: MarginPool = MarginPool()
+    pass_count: int = 0
+    """Since the first answer, or the last failure."""
+    failed_receipts: list[str] = []
+    """One failure is unconfirmed, and later passes clear it. A second one convicts the worker."""
+    suspension_count: int = 0
+    suspended_until: int = 0
+    """0 unless the worker is suspended or convicted."""
+    unverified_since: int = 0
+    """A conviction reverses the streams that were created from this time on."""
+    passed_earnings: list[int] = []
+    """`Sample.earned` of the last passes, whose pay is still withheld."""
+
+    @property
+    def is_convicted(self) -> bool:
+        return len(self.failed_receipts) > 1
+
+    @property
+    def state(self) -> AuditState:
+        if self.suspended_until:
+            return "convicted" if self.is_convicted else "suspended"
+        return "probation" if self.pass_count < PROBATION_PASS_COUNT else "trusted"
+
+    def is_reinstatement_due(self, unix_time: float) -> bool:
+        return self.state == "suspended" and not self.samples and unix_time >= self.suspended_until
+
+
+class AuditedPay(Struct, array_like=True, gc=False):
+    """A worker's pay for the streams of calibrated models. Each of their settlements changes it."""
+
+    earned: int = 0
+    released: int = 0
+    """The part that may be paid out, or that was clawed back."""
+    earned_at: int = 0
+
+
+class AuditBacklog(Struct, gc=False):
+    sample_count: int = 0
+    oldest_sample_seconds: int = 0
+    suspended_worker_count: int = 0
+    convicted_worker_count: int = 0

@@ -21,9 +21,14 @@ CONFIRMATION_LIFETIME_SECONDS = 3.0
 """For how long a list is used after the ledger or another router has confirmed that it lacks nothing."""
 UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the current revocations or signing secret"
 
-RevocationKind = Literal["key", "worker", "issued", "replaced", "leaked", "renewed", "retired", "segment"]
+RevocationKind = Literal[
+    "key", "worker", "issued", "replaced", "leaked", "renewed", "retired", "segment", "suspended", "reinstated"
+]
 RevocationEntry = tuple[RevocationKind, str, str]
-"""A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id."""
+"""A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id.
+
+The last two kinds have a worker id and the number of its suspension.
+"""
 
 
 def describe_unconfirmed_revocation(router_ids: list[str]) -> str:
@@ -63,6 +68,8 @@ class RevocationList:
         self._issued_ids: dict[str, list[str]] = {}
         self._logged_ids: dict[str, list[str]] = {}
         """By worker, the credential ids in the order of the ledger's log."""
+        self._suspension_numbers: dict[str, str] = {}
+        """By worker, that of its last suspension."""
 
     def is_current(self, now: float) -> bool:
         """A list that is not current must admit no credential, and must call no signature invalid."""
@@ -80,6 +87,8 @@ class RevocationList:
         self.add_entries(("worker", worker_id, "") for worker_id in revocations.worker_ids)
         self.add_entries(("retired", *secret_ids) for secret_ids in revocations.retired_secrets)
         self.add_entries(("segment", segment_id, "") for segment_id in revocations.segment_ids)
+        self.add_entries(("suspended", *pair) for pair in revocations.suspensions)
+        self.add_entries(("reinstated", *pair) for pair in revocations.reinstatements)
         for worker_id, credential_id in revocations.reissues:
             # After a restore, the ledger may take a replaced id as the newest. It then pays none of the earlier ones.
             if credential_id not in (logged_ids := self._logged_ids.setdefault(worker_id, [])):
@@ -108,6 +117,9 @@ class RevocationList:
                 self.released_segment_ids.add(bytes.fromhex(account_id))
             elif kind == "renewed":
                 self.renewal_digest ^= entry_digest
+            elif kind == "suspended":
+                numbers = self._suspension_numbers
+                numbers[account_id] = max(credential_id, numbers.get(account_id, "0"), key=int)
             elif kind == "issued":
                 self._issued_ids.setdefault(account_id, []).append(credential_id)
 
@@ -161,6 +173,12 @@ class RevocationList:
         """Whether only other reissues of the worker are known. This one is still on its way, or a restore lost it."""
         issued_ids = self._issued_ids.get(credential.worker_id)
         return issued_ids is not None and credential.credential_id not in issued_ids
+
+    def find_suspension(self, worker_id: str) -> str | None:
+        number = self._suspension_numbers.get(worker_id)
+        if number is None or ("reinstated", worker_id, number) in self._entry_set:
+            return None
+        return f"{worker_id=} is suspended, because an answer failed an audit; check the model's file and the machine"
 
     def find_worker_refusal(self, credential: WorkerCredential) -> str | None:
         worker_id, credential_id, secret_id, _ = credential

@@ -16,6 +16,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from nobleflow.protocol.generation import (
+    AUDITABLE,
     GRAMMAR,
     ChatMessage,
     FingerprintParts,
@@ -420,7 +421,9 @@ def compute_tokenization_timeout(request_bytes: int) -> float:
 def check_model(hello: Hello, models: Sequence[ModelConfig]) -> Rejected | None:
     served = [(model.name, model.fingerprint) for model in models]
     if (hello.model, hello.model_fingerprint) in served:
-        return None
+        if AUDITABLE in hello.capabilities or not any(model.audit for model in models if model.name == hello.model):
+            return None
+        return Rejected(f"model={hello.model!r} needs the capability {AUDITABLE}; upgrade the worker", True)
     message = f"model={hello.model!r} with fingerprint={hello.model_fingerprint!r} is not among {served}"
     return Rejected(message, is_permanent=True, served_models=list(map(_describe_model, models)))
 

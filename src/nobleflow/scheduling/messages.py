@@ -114,6 +114,7 @@ class PrepareJob(JobMessage, tag="s_prepare"):
     prefix_token_ids: list[int]
     is_long: bool | None = None
     """The result of `is_long_request`. A router of release 0.5.0 leaves it None."""
+    is_auditable: bool = False
 
 
 class ExtendJob(JobMessage, tag="s_extend"):

@@ -128,6 +128,10 @@ class End(StreamRecord, tag=6):
     revoked_epochs: tuple[int, ...] = ()
     """All such epochs. They earn nothing even if their worker holds the last one with a valid credential."""
     ended_at: float = 0.0
+    has_stop_token: bool = False
+    """The last worker reported that the model ended the answer."""
+    refusing_worker_ids: tuple[str, ...] = ()
+    """The workers on whose word a stream of an audited model ends as `invalid_prompt`."""
 
 
 REVOKED_EPOCHS_CLUSTER_VERSION = 2
@@ -139,6 +143,8 @@ class Settled(StreamRecord, tag=7):
     """The ledger answered with a conflict, so this stream's charge and payment were not applied."""
     format_4_is_payment_withheld: bool = False
     """The ledger paid nobody, for a revocation that END does not show."""
+    is_sampled: bool = False
+    """The ledger has queued the stream for an audit, so its archive item keeps the prompt."""
 
 
 Record = (

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
+from nobleflow.protocol.audits import Evidence
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.leader.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.old_formats import convert_old_request, convert_stored_tokens
@@ -79,6 +80,7 @@ class StreamState:
         "end",
         "epoch",
         "epoch_known_at",
+        "has_stop_token",
         "history",
         "info",
         "is_acknowledged",
@@ -90,6 +92,7 @@ class StreamState:
         "listener",
         "opening",
         "prompt_token_count",
+        "refusing_worker_ids",
         "reserved_token_count",
         "token_log",
         "unread_seconds",
@@ -120,7 +123,8 @@ class StreamState:
         """Of the worker that started the answer."""
         self.token_log = TokenLog(store, opening.request.vocabulary_digest)
         self.end: StreamEnd | None = None
-        self.is_payee_revoked = False
+        self.is_payee_revoked = self.has_stop_token = False
+        self.refusing_worker_ids: tuple[str, ...] = ()
         self.listener: StreamListener | None = None
 
     @property
@@ -203,6 +207,7 @@ class StreamState:
             self.prompt_token_count = record.prompt_token_count or self.prompt_token_count
             log.epoch = ENDED_EPOCH
             self.is_undelivered = record.is_undelivered
+            self.has_stop_token, self.refusing_worker_ids = record.has_stop_token, record.refusing_worker_ids
             self.is_payee_revoked = record.revoked_epoch == self.epoch > 0
             for epoch in record.revoked_epochs:
                 if epoch < self.epoch:  # Only the epochs of the last one's credential are paid.
@@ -316,6 +321,9 @@ def _apply_settlement(streams: dict[int, StreamState], record: Settled, observer
     stream = streams[record.stream_index]
     assert stream.end is not None, f"receipt={stream.opening.receipt} is settled before its end"
     log, summary = stream.token_log, stream.build_summary(record, includes_prompt=True)
+    if record.is_sampled:
+        request = stream.opening.request
+        summary.evidence = Evidence(request.generation_request, request.fingerprint_digest, stream.has_stop_token)
     archived = ArchivedStream(summary, log.text_lines, log.encode_token_ids(), log.vocabulary_digest)
     observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
     observer.remove_stream(record.stream_index)

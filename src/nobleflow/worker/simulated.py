@@ -8,12 +8,24 @@ from random import Random
 from msgspec.structs import replace
 
 from nobleflow.protocol.clock import Clock
-from nobleflow.protocol.generation import GRAMMAR, GenerationRequest, compute_prefill_work, count_prefill_tokens
+from nobleflow.protocol.generation import (
+    AUDITABLE,
+    GRAMMAR,
+    GenerationRequest,
+    compute_prefill_work,
+    count_prefill_tokens,
+)
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile, Timer, Timers
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_cache import SimulatedCache, SimulatedHit
 from nobleflow.worker.simulated_grammar import GrammarSampler
-from nobleflow.worker.simulated_text import count_prompt_tokens, generate_tokens, get_default_answer_length
+from nobleflow.worker.simulated_text import (
+    SimulatedLie,
+    apply_seed,
+    count_prompt_tokens,
+    generate_tokens,
+    get_default_answer_length,
+)
 
 BATCH_COST_RATIO = 0.15
 MAX_CATCH_UP_SECONDS = 0.25
@@ -63,7 +75,7 @@ class SimulatedBackEnd:
     """Implements BackEnd for a generator that runs on timers and never fails."""
 
     def __init__(self, generator: "SimulatedGenerator") -> None:
-        generator.profile = replace(generator.profile, capabilities=(GRAMMAR,))
+        generator.profile = replace(generator.profile, capabilities=(GRAMMAR, AUDITABLE))
         self._generator = generator
 
     async def create_generator(self) -> "SimulatedGenerator":
@@ -94,6 +106,8 @@ class SimulatedGenerator:
         self.step_end_time = 0.0
         self.slowdown_factor = 1.0
         """Multiplies the duration of later steps, but not their prediction."""
+        self.lie: SimulatedLie | None = None
+        """For tests of the audits. It affects only answers without a grammar."""
         self._clock = clock
         self._timers = timers
         self._random = random
@@ -151,7 +165,12 @@ class SimulatedGenerator:
         elif job.decodes:
             answer_length = job.max_tokens if job.request.ignore_eos else self._get_answer_length(job.request)
             token_count = max(0, min(answer_length, job.max_tokens) - len(job.prefix_token_ids))
-            state.remaining_token_ids = self._generate_tokens(state, token_count)[::-1]
+            if self.lie == "early_stop" and not job.request.ignore_eos:
+                token_count //= 4
+            token_ids = self._generate_tokens(state, token_count)
+            if job.request.is_auditable and job.request.grammar is None and self.lie != "garbage":
+                token_ids = array("I", apply_seed(job.request, len(job.prefix_token_ids), token_ids))
+            state.remaining_token_ids = token_ids[::-1]
         if job.decodes:
             # The first token needs the logits of the last context token, which an earlier prefill did not keep.
             job.prefill_position = min(job.prefill_position, job.context_token_count - 1)

@@ -3,6 +3,8 @@
 import hashlib
 import struct
 import zlib
+from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 
@@ -10,6 +12,9 @@ from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.simulated_model import FIRST_CHARACTER_TOKEN_ID, TWO_TOKEN_CHARACTERS, WORD_TOKEN_COUNT
 
 _TWO_TOKEN_CHARACTER_PERIOD = 61
+_SEEDED_RESIDUE_COUNT = 128
+
+SimulatedLie = Literal["garbage", "early_stop"]
 
 
 def encode_prompt(request: GenerationRequest) -> bytes:
@@ -39,6 +44,14 @@ def tokenize_prompt(request: GenerationRequest) -> list[int]:
 def get_default_answer_length(request: GenerationRequest) -> int:
     """Return 200 to 399. It depends on the prompt alone, so that all assignments of a stream agree."""
     return 200 + int.from_bytes(hashlib.blake2s(encode_prompt(request), digest_size=4).digest()) % 200
+
+
+def apply_seed(request: GenerationRequest, offset: int, token_ids: Sequence[int]) -> list[int]:
+    """Replace the low bits of the tokens from `offset` on with those that the prompt and the seed determine."""
+    digest = hashlib.shake_128(encode_prompt(request) + b"%d" % (request.seed or 0)).digest(offset + len(token_ids))
+    count = _SEEDED_RESIDUE_COUNT
+    pairs = zip(token_ids, digest[offset:], strict=True)
+    return [token_id % WORD_TOKEN_COUNT // count * count + value % count for token_id, value in pairs]
 
 
 def generate_tokens(request: GenerationRequest, prefix_token_ids: list[int], nonce: int, token_count: int) -> list[int]:

@@ -176,11 +176,12 @@ class Probe:
         await asyncio.gather(*(worker.close() for worker in self._workers))
 
     async def add_scripted_worker(
-        self, router: RouterNode | None = None, slot_count: int = 8, model: str = ""
+        self, router: RouterNode | None = None, slot_count: int = 8, model: str = "", capabilities: tuple[str, ...] = ()
     ) -> ScriptedWorker:
         """The default `router` is the first one, to which requests go first too."""
         worker = ScriptedWorker(self.cluster, len(self._workers), slot_count)
         worker.model_name = model or worker.model_name
+        worker.capabilities = capabilities
         self._workers.append(worker)
         await worker.connect(router or self.cluster.routers[0])
         return worker

@@ -43,6 +43,7 @@ class ScriptedWorker:
         self.jobs: dict[str, Job] = {}
         self.received_frames: list[frames.RouterFrame] = []
         self.model_name = SIMULATED_MODEL.name
+        self.capabilities: tuple[str, ...] = ()
         self.is_generating = True
         """False is a hang: heartbeats continue."""
         self.is_frozen = False
@@ -149,6 +150,7 @@ class ScriptedWorker:
                 *speeds,
                 connection_number,
                 statuses,
+                capabilities=self.capabilities,
             )
         )
         self._tasks = [asyncio.create_task(self._receive_frames()), asyncio.create_task(self._run_steps())]

@@ -155,6 +155,12 @@ class History:
         for worker_id in worker_ids:
             self.records.append(replace(build_job(worker_id, 0, 1, [], []), accepted_at=None, refusal="invalid_prompt"))
 
+    def convict_liar(self, refunded=10, **fields):
+        """The last worker wrote garbage, so the stream was refunded and its pay clawed back."""
+        update(self.new_worker, **{"lie": "garbage", "audit_state": "convicted", "clawed_back": 6} | fields)
+        update(self.receipt, refunded=refunded)
+        update(self.wallet, balance=20 + refunded, available=20 + refunded)
+
     def add_fault(self, kind, target_id, start_time):
         self.global_records.append(FaultRecord("fault", kind, "", [target_id], start_time, start_time + 1))
 
@@ -273,6 +279,8 @@ def expire_readback(history, time):
 
 
 LEGAL_CHANGES = {
+    "convicted liar": lambda h: h.convict_liar(),
+    "liar whose pay is withheld": lambda h: h.convict_liar(0, audit_state="probation", clawed_back=0, withheld=6),
     "priced": lambda h: h.apply_price(),
     "none": lambda h: None,
     "rejections": lambda h: (h.add_request(402), h.add_request(429)),
@@ -447,6 +455,15 @@ ILLEGAL_CHANGES = [
     ("unreadable_stream", lambda h: (h.abandon(8), expire_readback(h, 1000), update(h, retention_seconds=3600))),
     ("foreign_cache_reuse", lambda h: h.share_worker(CacheUse(b"second", 4, RECEIPT))),
     ("shared_cache_scope", lambda h: h.share_worker(CacheUse(b"first"))),
+    ("liar_paid", lambda h: h.convict_liar(0, audit_state="probation", clawed_back=0, withheld=5)),
+    ("missing_refund", lambda h: h.convict_liar(0)),
+    ("wrong_refund", lambda h: h.convict_liar(9)),
+    ("wrong_refund", lambda h: h.convict_liar(audit_state="suspended")),
+    ("wrong_wallet_balance", lambda h: (h.convict_liar(), update(h.wallet, balance=20, available=20))),
+    ("wrong_clawback", lambda h: h.convict_liar(clawed_back=12)),
+    ("wrong_clawback", lambda h: h.convict_liar(clawed_back=0, withheld=6)),
+    ("honest_worker_penalized", lambda h: update(h.new_worker, clawed_back=6)),
+    ("honest_worker_penalized", lambda h: update(h.old_worker, suspension_count=1)),
 ]
 
 

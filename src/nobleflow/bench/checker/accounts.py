@@ -16,6 +16,8 @@ class Reservation(NamedTuple):
     end_time: float
     amount: int
     charge: int
+    refund: int = 0
+    """Of the charge, at some later time."""
 
 
 def check_wallets(
@@ -29,10 +31,11 @@ def check_wallets(
         result.wallet_count += 1
         reservations = reservations_by_wallet.get(wallet_id, [])
         charge = sum(reservation.charge for reservation in reservations)
+        refund = sum(reservation.refund for reservation in reservations)
         for read in reads_by_wallet[wallet_id]:
-            _check_wallet_read(read, charge, result)
+            _check_wallet_read(read, charge - refund if read.is_final else charge, result)
         if any(read.is_final for read in reads_by_wallet[wallet_id]):
-            _check_reservations(wallet_id, reads_by_wallet[wallet_id][0].initial_balance, reservations, result)
+            _check_reservations(wallet_id, reads_by_wallet[wallet_id][0].initial_balance + refund, reservations, result)
         else:
             result.add_violation("incomplete_history", wallet_id, "the wallet was not read after the run")
 
@@ -64,7 +67,7 @@ def _check_reservations(wallet_id: str, balance: int, reservations: list[Reserva
     if sum(reservation.amount for reservation in reservations) <= balance:
         return
     changes = []
-    for start_time, end_time, amount, charge in reservations:
+    for start_time, end_time, amount, charge, _ in reservations:
         changes += (
             [(start_time, amount), (end_time, charge - amount)] if start_time < end_time else [(start_time, charge)]
         )

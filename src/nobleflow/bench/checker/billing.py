@@ -104,8 +104,6 @@ def _check_receipt(stream: StreamHistory, view: ReceiptView, expected: Settlemen
         )
     if view.token_count not in (None, token_count):
         stream.report("wrong_charge", f"the receipt has token_count={view.token_count}, expected {token_count}")
-    if view.refunded:
-        stream.report("wrong_refund", f"refunded={view.refunded}, but the client got the receipt and made no SDK retry")
     if (view.paid_amount or 0) != expected.payment or (expected.payment and view.paid_worker_id != expected.worker_id):
         stream.report(
             "wrong_payment",

@@ -16,6 +16,7 @@ PROMISES = {
     4: "A replaced worker is not heard and not paid",
     5: "No token is held back to hide a stall",
     6: "No wallet reuses another's context",
+    7: "Lying does not pay, and audits cost honest workers nothing",
 }
 
 RULE_PROMISES = {
@@ -51,6 +52,10 @@ RULE_PROMISES = {
     "held_back_token": 5,
     "foreign_cache_reuse": 6,
     "shared_cache_scope": 6,
+    "liar_paid": 7,
+    "missing_refund": 7,
+    "wrong_clawback": 7,
+    "honest_worker_penalized": 7,
 }
 
 
@@ -81,6 +86,12 @@ class CheckResult(Struct):
     claim_count: int = 0
     wallet_count: int = 0
     worker_count: int = 0
+    liar_count: int = 0
+    convicted_liar_count: int = 0
+    liar_earned_credit_count: int = 0
+    liar_clawed_back_credit_count: int = 0
+    liar_withheld_credit_count: int = 0
+    refunded_stream_count: int = 0
 
     def add_violation(
         self, rule: str, subject: str, message: str, router_id: str | None = None, time: float | None = None

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from nobleflow.bench.checker.accounts import Reservation, check_earnings, check_wallets
+from nobleflow.bench.checker.audits import AuditedPayments, check_penalties, check_refund
 from nobleflow.bench.checker.billing import check_billing
 from nobleflow.bench.checker.caches import CachedJob, check_caches, list_cached_jobs
 from nobleflow.bench.checker.capacity import (
@@ -49,6 +50,7 @@ class _PartitionSummary:
     result: CheckResult = field(default_factory=CheckResult)
     reservations_by_wallet: dict[str, list[Reservation]] = field(default_factory=lambda: defaultdict(list))
     payments: Counter[str] = field(default_factory=Counter)
+    audited_payments: AuditedPayments = field(default_factory=AuditedPayments)
     failed_searches: list[Search] = field(default_factory=list)
     unserved_streams: list[UnservedStream] = field(default_factory=list)
     holding: HoldingEvidence = field(default_factory=HoldingEvidence)
@@ -78,7 +80,10 @@ def check_history(
     process_count = process_count or choose_reader_count(directory)
 
     total = _PartitionSummary()
-    for summary in _map_partitions(partial(_check_partition, directory, timeline, frame_delays, run), process_count):
+    liars = {worker.worker_id: worker for worker in workers if worker.lie or worker.has_refused_falsely}
+    check_partition = partial(_check_partition, directory, timeline, frame_delays, run, liars)
+    for summary in _map_partitions(check_partition, process_count):
+        total.audited_payments.merge(summary.audited_payments)
         total.result.merge(summary.result)
         total.payments.update(summary.payments)
         total.failed_searches += summary.failed_searches
@@ -91,6 +96,7 @@ def check_history(
     result = total.result
     check_wallets((read for read in records if isinstance(read, WalletRead)), total.reservations_by_wallet, result)
     check_earnings(workers, total.payments, result)
+    check_penalties(workers, total.audited_payments, result)
     check_unserved_streams(total.unserved_streams, workers, timeline, result)
     check_holding(total.holding, result)
     check_caches(total.cached_jobs, result)
@@ -120,6 +126,7 @@ def _check_partition(
     timeline: Timeline,
     frame_delays: dict[str, float],
     run: RunRecord,
+    liars: dict[str, WorkerRecord],
     partition_index: int,
 ) -> _PartitionSummary:
     summary = _PartitionSummary()
@@ -128,6 +135,8 @@ def _check_partition(
         check_delivery(stream)
         check_termination(stream, timeline, run.resume_window_seconds)
         settlement = check_billing(stream, timeline, run)
+        refund = check_refund(stream, settlement, liars, summary.audited_payments)
+        result.refunded_stream_count += refund > 0
         if search := find_failed_search(stream, timeline):
             summary.failed_searches.append(search)
         if unserved_stream := find_unserved_stream(stream, timeline):
@@ -138,7 +147,7 @@ def _check_partition(
             summary.payments[settlement.worker_id] += settlement.payment
         open_until = stream.surely_open_until - CLOCK_TOLERANCE_SECONDS
         summary.reservations_by_wallet[stream.request.wallet_id].append(
-            Reservation(stream.accepted_at, open_until, settlement.reservation, settlement.charge)
+            Reservation(stream.accepted_at, open_until, settlement.reservation, settlement.charge, refund)
         )
         result.stream_count += 1
         result.interrupted_stream_count += stream.end is not None and stream.end.event == "interrupted"

@@ -8,7 +8,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec import Struct
 
-from nobleflow.bench.history import ReceiptView, ResponseRecord, StreamRead, StreamView, WalletRead
+from nobleflow.bench.history import CancelRecord, ReceiptView, ResponseRecord, StreamRead, StreamView, WalletRead
 from nobleflow.bench.load.client import send_cancel
 from nobleflow.bench.load.context import LoadContext
 from nobleflow.bench.load.native_api import build_resume_request
@@ -59,6 +59,9 @@ class FinalReader:
         self._context = context
         self._succeeded_at = time.monotonic()
 
+    async def settle_streams(self, streams: Iterable[SeenStream]) -> None:
+        await self._run_concurrently(self._settle_stream, streams)
+
     async def read_streams(self, streams: Iterable[SeenStream]) -> None:
         await self._run_concurrently(self._read_stream, streams)
 
@@ -92,24 +95,36 @@ class FinalReader:
         )
         self._context.history.write_global_record(read)
 
+    async def _settle_stream(self, stream: SeenStream) -> None:
+        await self._cancel_stream(stream)
+        await self._read_settled_receipt(stream)
+
+    async def _cancel_stream(self, stream: SeenStream) -> CancelRecord | None:
+        context, api_key = self._context, self._context.sign_api_key(stream.wallet_id)
+        if stream.has_ended:
+            return None
+        return await self._repeat(
+            lambda: send_cancel(context, context.choose_router(), stream.receipt, api_key),
+            lambda cancel: _is_answer(cancel.status),
+        )
+
+    async def _read_settled_receipt(self, stream: SeenStream) -> tuple[int, ReceiptView | None]:
+        api_key = self._context.sign_api_key(stream.wallet_id)
+        return await self._repeat(
+            lambda: self._read_view(f"/v1/receipts/{stream.receipt}", api_key, ReceiptView),
+            lambda result: result[1].state == "settled" if result[1] else _is_answer(result[0]),
+        )
+
     async def _read_stream(self, stream: SeenStream) -> None:
         context, receipt = self._context, stream.receipt
         api_key = context.sign_api_key(stream.wallet_id)
-        cancel = readback = None
-        if not stream.has_ended:
-            cancel = await self._repeat(
-                lambda: send_cancel(context, context.choose_router(), receipt, api_key),
-                lambda cancel: _is_answer(cancel.status),
-            )
+        cancel, readback = await self._cancel_stream(stream), None
         if cancel or context.is_sampled(receipt):
             readback = await self._repeat(
                 lambda: self._read_back(receipt, api_key),
                 lambda response: response.end is not None or not is_retryable(response.status),
             )
-        receipt_status, receipt_view = await self._repeat(
-            lambda: self._read_view(f"/v1/receipts/{receipt}", api_key, ReceiptView),
-            lambda result: result[1].state == "settled" if result[1] else _is_answer(result[0]),
-        )
+        receipt_status, receipt_view = await self._read_settled_receipt(stream)
         stream_status, stream_view = await self._repeat(
             lambda: self._read_view(f"/admin/streams/{receipt}", context.settings.secrets.admin_tokens[0], StreamView),
             lambda result: _is_answer(result[0]),

@@ -30,6 +30,7 @@ from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, RunSetti
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.forking import pin_process
+from nobleflow.protocol.ledger import MAX_BULK_ITEMS, GetWorkerAudits, ListDueAudits
 from nobleflow.router.runtime.huge_pages import maintain_huge_pages
 
 CONNECTIONS_PER_SECOND = 400
@@ -127,6 +128,10 @@ class _LoadProcess:
         # Reads would disturb the streams of other processes, and wallets are final only when all have settled.
         await coordinator.wait_at_barrier("drained")
         reader = FinalReader(context)
+        if self._workload.audit:  # Until the last verdict, a receipt may still be refunded.
+            await reader.settle_streams(self._streams)
+            await coordinator.wait_at_barrier("ended")
+            await self._wait_for_audits()
         await reader.read_streams(self._streams)
         await coordinator.wait_at_barrier("settled")
         balances = self._plan.initial_balances
@@ -199,12 +204,26 @@ class _LoadProcess:
                 return
             self._context.history.write_global_record(read)
 
+    async def _wait_for_audits(self) -> None:
+        deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
+        async with self._plan.settings.create_ledger_client() as ledger:
+            while count := (await ledger.execute(ListDueAudits([], 1), DRAIN_TIMEOUT_SECONDS)).backlog.sample_count:
+                if time.monotonic() > deadline:
+                    raise BenchError(f"{count} samples have no verdict; check that an auditor runs")
+                await asyncio.sleep(WALLET_POLL_INTERVAL_SECONDS)
+
     async def _read_earnings(self) -> None:
+        records = {worker.record.worker_id: worker.record for worker in self._workers}
         with contextlib.suppress(LedgerUnavailableError):
             async with self._plan.settings.create_ledger_client() as ledger:
-                earnings = await ledger.get_earnings([worker.record.worker_id for worker in self._workers])
-            for worker, amount in zip(self._workers, earnings, strict=True):
-                worker.record.earnings = amount
+                accounts = await ledger.get_worker_accounts(worker_ids := list(records))
+                for start in range(0, len(worker_ids) if self._workload.audit else 0, MAX_BULK_ITEMS):
+                    operation = GetWorkerAudits(worker_ids[start : start + MAX_BULK_ITEMS])
+                    for audit in (await ledger.execute(operation, DRAIN_TIMEOUT_SECONDS)).audits:
+                        records[audit.worker_id].suspension_count = audit.suspension_count
+            for record, account in zip(records.values(), accounts, strict=True):
+                record.earnings, record.clawed_back = account.earnings, account.clawed_back
+                record.withheld, record.audit_state = account.withheld, account.audit_state
 
     async def _sample_load(self) -> None:
         context = self._context

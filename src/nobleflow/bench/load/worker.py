@@ -15,7 +15,7 @@ from nobleflow.bench.load.worker_recorder import WorkerRecorder
 from nobleflow.bench.schedule import WorkerFaultEvent, WorkerPlan, get_position_index
 from nobleflow.bench.workload import WorkerDrop, WorkerMisbehaviour, WorkerOutage, WorkerPause, WorkerSlowdown
 from nobleflow.protocol.credentials import compute_max_slots, sign_worker_credential
-from nobleflow.protocol.generation import GRAMMAR, SIMULATED_MODEL
+from nobleflow.protocol.generation import AUDITABLE, GRAMMAR, SIMULATED_MODEL
 from nobleflow.worker.interface import GeneratorProfile
 from nobleflow.worker.job import Job
 from nobleflow.worker.simulated_cache import SimulatedCache
@@ -40,6 +40,7 @@ class SimulatedWorker:
             rtt_seconds=plan.rtt_seconds,
             prefill_tokens_per_second=plan.prefill_tokens_per_second,
             decode_tokens_per_second=plan.decode_tokens_per_second,
+            lie=plan.worker_class.lie,
         )
         self._recorder = WorkerRecorder(context, self.record, self._network)
         routers = context.settings.cluster.routers
@@ -79,7 +80,7 @@ class SimulatedWorker:
             standby_slot_count=plan.worker_class.standby_slots,
             extra_sequence_count=context.settings.workload.fleet.extra_sequences,
             shared_context_tokens=plan.worker_class.slots * context.settings.workload.requests.context_tokens,
-            capabilities=(GRAMMAR,) if context.settings.workload.clients.constrained_share else (),
+            capabilities=(GRAMMAR, AUDITABLE) if context.settings.workload.clients.constrained_share else (AUDITABLE,),
         )
         self._generator = MisbehavingGenerator(
             profile,
@@ -90,6 +91,7 @@ class SimulatedWorker:
             record_job=self._recorder.record_job,
             cache=self._create_cache(),
         )
+        self._generator.lie = plan.worker_class.lie
         self._agent = MisbehavingAgent(
             self._generator,
             get_destination=self._get_report_socket,
@@ -148,6 +150,7 @@ class SimulatedWorker:
             self._generator.slowdown_factor = fault.factor
         elif isinstance(fault, WorkerMisbehaviour):
             self._agent.set_misbehaviour(fault.behaviour)
+            self.record.has_refused_falsely |= fault.behaviour == "false_refusal"
         elif event.mode == "hang":
             self._generator.suspend()
             self._recorder.record_hang(self._agent.jobs.values())

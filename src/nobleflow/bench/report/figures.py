@@ -68,6 +68,8 @@ class Report(Struct, kw_only=True):
     violation_counts_by_rule: dict[str, int]
     violation_counts_by_router: dict[str, int]
     violation_counts_by_second: dict[int, int]
+    audits: dict[str, int] = {}
+    """Only if the fleet has liars."""
     unplanned_exit_count: int
     unplanned_exits: list[UnplannedExit]
     valid: bool
@@ -148,6 +150,11 @@ def build_report(
         parameters=parameters,
         violations=check_result.violations,
         violation_count=check_result.violation_count,
+        audits={
+            name: getattr(check_result, name)
+            for name in CheckResult.__struct_fields__
+            if check_result.liar_count and ("liar" in name or "refunded" in name)
+        },
         violation_counts_by_rule=check_result.violation_counts_by_rule,
         violation_counts_by_router=check_result.violation_counts_by_router,
         violation_counts_by_second=dict(sorted(check_result.violation_counts_by_second.items())),

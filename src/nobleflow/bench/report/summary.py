@@ -59,6 +59,8 @@ def format_summary(report: Report) -> str:
         f"µs/token, longest lag {load.max_lag_seconds * 1000:.0f} ms, late {load.late_ratio:.2%} of the time "
         f"({load.latest_process})",
     }
+    if report.audits:
+        fields["audits"] = _format_items(report.audits, ",.0f")
     later_turns = report.later_turn_time_to_first_token_seconds
     percentiles = {
         "added latency": report.added_latency_seconds,

@@ -21,6 +21,7 @@ from nobleflow.protocol.keys import KeyAccount
 WALLET_PREFIX, API_KEY_PREFIX, EARNINGS_PREFIX, RECEIPT_PREFIX, LIST_PREFIX = b"w", b"a", b"e", b"r", b"l"
 USAGE_PREFIX = b"u"
 """The names of the last three continue with a time, by which the storages delete a partition's pages."""
+AUDIT_PREFIX = b"d"
 
 RECEIPTS_PER_PAGE = 256
 FINGERPRINT_BYTES, KEY_ENTRY_BYTES, LIST_ENTRY_BYTES = 7, 16, 12
@@ -39,6 +40,8 @@ def _list_names(prefix: bytes, count: int) -> list[bytes]:
 
 _WALLET_PAGE_NAMES = _list_names(WALLET_PREFIX, 1 << 14)
 _EARNINGS_PAGE_NAMES = _list_names(EARNINGS_PREFIX, 1 << 6)
+_AUDIT_PAGE_NAMES = _list_names(AUDIT_PREFIX, 1 << 6)
+_AUDITED_PAY_PAGE_NAMES = _list_names(b"h", 1 << 6)
 _REVOCATION_PAGE_NAMES = _list_names(b"v", 1 << 6)
 _KEY_PAGE_NAMES = _list_names(b"k", 1 << 12)
 _RETRY_PAGE_NAMES = _list_names(b"y", 1 << 6)
@@ -113,6 +116,14 @@ def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
 
 def locate_earnings(worker_ids: Iterable[str]) -> Locations:
     return _locate_by_hash(_EARNINGS_PAGE_NAMES, worker_ids)
+
+
+def locate_audits(worker_ids: Iterable[str]) -> Locations:
+    return _locate_by_hash(_AUDIT_PAGE_NAMES, worker_ids)
+
+
+def locate_audited_pay(worker_ids: Iterable[str]) -> Locations:
+    return _locate_by_hash(_AUDITED_PAY_PAGE_NAMES, worker_ids)
 
 
 def locate_revocations(subjects: Iterable[str]) -> Locations:

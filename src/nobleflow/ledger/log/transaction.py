@@ -11,6 +11,7 @@ from itertools import chain, compress, filterfalse
 from operator import attrgetter
 
 from nobleflow.ledger.log import layout
+from nobleflow.ledger.log.audit_rows import load_audit_rows, store_audit_rows
 from nobleflow.ledger.log.cache import Batch, PageCache, decode_page
 from nobleflow.ledger.log.layout import Earnings, Locations, Switch, decode_record, encode_row
 from nobleflow.ledger.log.usage_sums import store_usage_sums
@@ -48,6 +49,7 @@ def select_table_keys(keys: StateKeys) -> StateKeys:
         "api_keys",
         "limited_api_keys",
         "revocation_subjects",
+        "audited_worker_ids",
     )
     return replace(keys, log=LogKeys(), **{name: set() for name in page_keys})  # type: ignore[arg-type]
 
@@ -79,7 +81,11 @@ class LogTransaction:
         for dependent_keys in list_dependent_keys(keys, self.state):
             yield from self._load_dependent_rows(dependent_keys)
         yield from self.load_api_keys(self._list_api_keys(keys))
+        if audited_worker_ids := keys.audited_worker_ids | keys.worker_ids:
+            yield from load_audit_rows(self._cache, self.state, audited_worker_ids)
         outcome = apply(self.state)
+        if audited_worker_ids:
+            store_audit_rows(self.batch, self.state)
         yield from self._store_changes()
         return outcome
 

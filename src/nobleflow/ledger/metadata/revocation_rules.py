@@ -102,6 +102,10 @@ def describe_revocations(last_sequence: int, subjects: Iterable[str]) -> Revocat
                 revocations.reissues.append((worker_id, credential_id))
             case "secret", secret_id, successor_id:
                 revocations.retired_secrets.append((secret_id, successor_id))
+            case "suspension", worker_id, number:
+                revocations.suspensions.append((worker_id, number))
+            case "reinstatement", worker_id, number:
+                revocations.reinstatements.append((worker_id, number))
             case "segment", segment_id:
                 revocations.segment_ids.append(segment_id)
     return revocations

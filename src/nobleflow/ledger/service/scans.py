@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from nobleflow.ledger.log import directories, reports
 from nobleflow.ledger.log.audit import audit_log
+from nobleflow.ledger.log.audit_backlog import list_due_audits
 from nobleflow.ledger.log.storage import LogStorage, get_log
 from nobleflow.ledger.log.usage import compute_usage
 from nobleflow.ledger.log.usage_sums import get_list_time
@@ -30,6 +31,7 @@ from nobleflow.protocol.ledger import (
     NEEDS_LOG_MESSAGE,
     Audit,
     GetUsage,
+    ListDueAudits,
     ListEnrollments,
     ListInvitations,
     ListKeys,
@@ -95,7 +97,7 @@ class Scanner:
             case Audit():
                 return await self._find_unrepaired_damage() or await (audit_log(log) if log else audit_ledger(storage))
             case _ if not log:
-                return OperationError("invalid", f"usage and the lists of wallets and keys {NEEDS_LOG_MESSAGE}")
+                return OperationError("invalid", f"audits, usage and the lists of wallets and keys {NEEDS_LOG_MESSAGE}")
             case _:
                 return await _scan_log(log, operation)
 
@@ -115,6 +117,8 @@ class Scanner:
 
 async def _scan_log(log: LogStorage, operation: LogScanOperation) -> Result:
     match operation:
+        case ListDueAudits():
+            return await list_due_audits(log, operation)
         case ListWallets():
             return await directories.list_wallets(log, operation)
         case ListKeys():

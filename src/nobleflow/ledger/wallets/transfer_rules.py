@@ -1,5 +1,6 @@
 """The rules that move credits other than by a settlement. A transfer applies once for its account, kind and id."""
 
+from nobleflow.ledger.audits.withheld_pay import deduct_clawback, get_withheld_amount
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, TransferKey, Wallet, Withdrawals
 from nobleflow.ledger.wallets.key_rules import change_receipt_key
 from nobleflow.protocol.ledger import (
@@ -75,14 +76,19 @@ def credit_receipt_refund(state: LedgerState, record: ReceiptRecord, transfer_id
 def withdraw_earnings(state: LedgerState, operation: WithdrawEarnings) -> WorkerAccountList | OperationError:
     key, amount, worker_id = get_transfer_key(operation), operation.amount, operation.worker_id
     if key not in state.transfers:
-        if amount > (balance := describe_worker(state, worker_id).balance):
+        account = describe_worker(state, worker_id)
+        if amount > (balance := account.balance):
             return OperationError("insufficient_balance", f"{amount=} exceeds the {balance=} of {worker_id=}")
+        if operation.kind == "payout" and amount > balance - (withheld := account.withheld):
+            message = f"{amount=} exceeds the {balance=} of {worker_id=} less {withheld=}, which awaits audits"
+            return OperationError("insufficient_balance", message)
         _record_transfer(state, key, amount)
         row = state.changes.withdrawals[worker_id] = state.withdrawals.setdefault(worker_id, Withdrawals(worker_id))
         if operation.kind == "payout":
             row.paid_out += amount
         else:
             row.clawed_back += amount
+            deduct_clawback(state, worker_id, amount)
     return _check_repeat(state, key, amount) or WorkerAccountList([describe_worker(state, worker_id)])
 
 
@@ -103,6 +109,8 @@ def describe_worker(state: LedgerState, worker_id: str) -> WorkerAccount:
     earned, handoff_count = state.earnings.get(worker_id, 0), state.handoff_counts.get(worker_id, 0)
     account = build_worker_account(worker_id, earned, row.paid_out, row.clawed_back, handoff_count)
     account.unpaid_counts = state.unpaid_counts.get(worker_id, {})
+    if audit := state.audits.get(worker_id):
+        account.withheld, account.audit_state = min(get_withheld_amount(state, worker_id), account.balance), audit.state
     return account
 
 

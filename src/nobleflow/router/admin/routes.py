@@ -23,6 +23,7 @@ from nobleflow.protocol.identifiers import (
 )
 from nobleflow.protocol.ledger import ListEnrollments, ListWorkerAccounts
 from nobleflow.protocol.revocations import RevocationEntry
+from nobleflow.router.admin import audit_routes
 from nobleflow.router.admin.cluster_status import ProcessReport, build_cluster_status
 from nobleflow.router.admin.metrics import CONTENT_TYPE, format_metrics
 from nobleflow.router.admin.peer_calls import (
@@ -77,6 +78,7 @@ class AdminApi:
             Route("DELETE", "/admin/routers/{router_id}", self._retire_router),
             *SegmentAdminApi(self._context, self._caller).list_routes(),
             *self._version_api.list_routes(),
+            *audit_routes.routes,
         ]
 
     async def _check_health(self, request: Request) -> Response:
@@ -106,6 +108,7 @@ class AdminApi:
         status = build_cluster_status(self._context.process.router_id, reports, faults, inventory_faults)
         if request.head.query.get("ledger_nodes") == "true":
             status.ledger_nodes = await self._version_api.probe_ledger_nodes()
+            status.audits = await audit_routes.read_backlog(self._context)
         status.cluster_version = self._version_api.cluster_version.value
         return build_json_response(status)
 

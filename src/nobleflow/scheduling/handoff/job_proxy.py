@@ -298,7 +298,10 @@ class JobProxy:
         preparation_seconds = download_seconds + compute_tokenization_timeout(len(request))
         self._preparation_deadline = now + preparation_seconds + _ACCEPT_SECONDS
         prefix, is_long = stream.read_token_ids(0), stream.has_long_request
-        self._send(PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, prefix, is_long))
+        is_auditable = stream.request.audit is not None
+        self._send(
+            PrepareJob(stream.receipt, self.worker_id, request, stream.max_tokens, prefix, is_long, is_auditable)
+        )
 
     def send_extend(self, now: float, *, decodes: bool) -> None:
         """Bring the job's prefix up to date, and start or pause its early tokens."""

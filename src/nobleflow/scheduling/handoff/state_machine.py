@@ -200,6 +200,9 @@ class Handoff:
                 penalties.record_last_writer(attempts, primary.worker_id, stream.request.wallet_id, now)
         self._last_writer, self._primary = primary, None
 
+    def list_refusing_workers(self) -> tuple[str, ...]:
+        return self._candidates.attempts.list_refusing_workers()
+
     def report_payment(self, amount: int) -> None:
         if self._last_writer:
             self._last_writer.send_payment(amount)

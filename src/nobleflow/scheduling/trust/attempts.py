@@ -150,6 +150,9 @@ class FailedAttempts:
             failures.clear()
         return causes
 
+    def list_refusing_workers(self) -> tuple[str, ...]:
+        return tuple(self._prompt_refusals)
+
     def list_lasting_exclusions(self) -> list[str]:
         harmed_ids = (id_ for id_ in self.harmed_worker_ids if id_ not in self._excused_worker_ids)
         return [*self._prompt_refusals, *harmed_ids]

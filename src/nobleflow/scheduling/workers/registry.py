@@ -266,7 +266,9 @@ class WorkerRegistry:
         elif job.lease.source_id in (sender_id, None):
             granted_id = message.granted_id if type(message) is RenewJob else 0
             self._context.leases.confirm_lease(job.lease, sender_id, granted_id, now)
-            if type(message) is PrepareJob:
+            if type(message) is PrepareJob and message.is_auditable and not session.is_auditable:
+                self.close_session(session, keeps_jobs=False)  # It connected before its model had audits.
+            elif type(message) is PrepareJob:
                 session.prepare_job(job, sender_id, message, now)
             elif type(message) is ExtendJob:
                 session.extend_job(job, message, now)

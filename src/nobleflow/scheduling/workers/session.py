@@ -7,6 +7,7 @@ from nobleflow.cluster.router_urls import AdvertisedUrls
 from nobleflow.dataplane.batches import build_run_batch
 from nobleflow.dataplane.ingress import IngressEvent
 from nobleflow.dataplane.liveness import expect_report
+from nobleflow.protocol.generation import AUDITABLE
 from nobleflow.protocol.standing import DUPLICATE_CAUSE
 from nobleflow.protocol.worker import (
     CONTEXT_CACHE,
@@ -81,6 +82,7 @@ class WorkerSession:
             self.cache = WorkerCache(context.cache_index, context.cache_deletions, worker_id, connection.send_frame)
         self._long_prompt_wallet_ids: dict[str, str] = {}
         """By receipt, for each long `Prepare` without an answer. An entry outlasts its job."""
+        self.is_auditable = AUDITABLE in hello.capabilities
         self.outlasts_refusals = hello.outlasts_refusals
         self._answers_stopped_jobs = hello.answers_stopped_jobs
         self._deferred_frames: list[RouterFrame] = []

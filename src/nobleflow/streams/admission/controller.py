@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
 
+from nobleflow.protocol.audits import AUDITS_CLUSTER_VERSION
 from nobleflow.protocol.diagnosis import AdmissionPhases, convert_to_milliseconds
 from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, ErrorCode, RequestError
 from nobleflow.protocol.generation import CAPABILITIES_CLUSTER_VERSION
@@ -25,6 +26,7 @@ from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.admission.refusals import (
     ACCOUNT_REFUSALS,
+    AUDIT_REFUSAL_MESSAGE,
     CREDIT_REFUSALS,
     PRICE_REFUSAL_MESSAGE,
     RELEASABLE_REFUSALS,
@@ -233,6 +235,8 @@ class Admission:
             self._refuse_new_request(request, reader, error)
         elif request.price and self._context.cluster_version.value < PRICES_CLUSTER_VERSION:
             self._refuse_new_request(request, reader, RequestError("invalid", PRICE_REFUSAL_MESSAGE, "model"))
+        elif request.audit and self._context.cluster_version.value < AUDITS_CLUSTER_VERSION:
+            self._refuse_new_request(request, reader, RequestError("invalid", AUDIT_REFUSAL_MESSAGE, "model"))
         elif not is_from_queue and self._holds.is_denial_certain(request, now):
             self._wait_for_slot(request, reader, has_waited=has_waited, is_from_queue=False)
         else:

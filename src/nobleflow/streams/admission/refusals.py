@@ -13,6 +13,7 @@ RELEASABLE_REFUSALS = *CREDIT_REFUSALS, "concurrency_limit"
 """The end of an open stream may remove their cause."""
 ACCOUNT_REFUSALS = *RELEASABLE_REFUSALS, "unauthorized", *get_args(KeyRefusal)
 """A read of the wallet predicts them."""
+AUDIT_REFUSAL_MESSAGE = "this model has audits, which need `nobleflow upgrade finalize`"
 PRICE_REFUSAL_MESSAGE = f"the model's prices {NEEDS_LOG_MESSAGE}"
 
 _BLOCKED_RETRY_DELAY_SECONDS = 8

@@ -20,6 +20,7 @@ from nobleflow.protocol.streams import Assignment, ClosePolicy, DoneReason, Inte
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
+from nobleflow.streams.billing.audits import describe_answer
 from nobleflow.streams.billing.caller import Caller
 from nobleflow.streams.billing.caller_states import ReaderPresence, ReceiptEvent, ReceiptState, SlotState
 from nobleflow.streams.billing.partial_reservation import PartialReservation
@@ -63,6 +64,7 @@ class StreamLeader:
         "_context",
         "_finish_reason",
         "_handoff",
+        "_is_sampled",
         "_is_settlement_refused",
         "_paid_amount",
         "_pause_verification",
@@ -120,7 +122,7 @@ class StreamLeader:
         """The newest epoch whose job has reported to this leader. 0 once the slot is lent, which may end the job."""
         self._reported_secrets: tuple[tuple[str, int, str], ...] = ()
         """The worker id, the job's epoch (for a standby, the next one) and the secret id of each restored job."""
-        self._is_settlement_refused = False
+        self._is_settlement_refused = self._is_sampled = False
         self.first_check_at = -inf
         """Until then periodic checks are left out."""
         context.streams[self.receipt] = self
@@ -244,7 +246,9 @@ class StreamLeader:
     def check_timeouts(self, read_at: float, now: float) -> None:
         subscriptions = self._subscriptions
         if self._apply_event(Event.SETTLED_PROPOSED, now):
-            self._segment.append_record(Settled(self._stream_index, self._is_settlement_refused))
+            self._segment.append_record(
+                Settled(self._stream_index, self._is_settlement_refused, is_sampled=self._is_sampled)
+            )
             return
         if not subscriptions.vocabulary and self._load_vocabulary() and self.state.info and self._phase < Phase.ENDING:
             self.resume_stream(now)
@@ -338,6 +342,13 @@ class StreamLeader:
             revoked_epochs=revoked_epochs if lists_epochs else (),
             ended_at=self._segment.convert_to_unix_time(self._context.clock.monotonic()),
         )
+        if self.request.audit:
+            is_refused = reason == "invalid_prompt" and not self._writer.row.next_offset
+            end = replace(
+                end,
+                has_stop_token=reason == "stop" and self._writer.has_stop_token,
+                refusing_worker_ids=self._handoff.list_refusing_workers() if is_refused else (),
+            )
         self._segment.append_record(end)
 
     def _is_payee_revoked(self, payee: Assignment) -> bool:
@@ -389,11 +400,14 @@ class StreamLeader:
         operation = build_settlement(
             state.build_summary(), is_undelivered=state.is_undelivered, diagnosis=build_diagnosis(state)
         )
+        if self.request.audit:
+            operation = replace(operation, answer=describe_answer(state, self.request.audit))
         price = self.request.price or DEFAULT_PRICE
         self._paid_amount = None if operation.worker_id is None else price.compute_payment(operation.worker_token_count)
         self._context.ledger.settle(operation, self._receive_settle_result)
 
     def _receive_settle_result(self, result: SettleResult | ReserveResult) -> None:
+        self._is_sampled = type(result) is SettleResult and result.is_sampled
         if self._apply_event(Event.LEDGER_ANSWERED, self._context.clock.monotonic()) and result.status == "conflict":
             self._is_settlement_refused = True
             self._context.metrics.count_settlement_conflict()

@@ -32,6 +32,7 @@ class StreamWriter:
         "_reserved_end",
         "_state",
         "_table",
+        "has_stop_token",
         "row",
     )
 
@@ -43,7 +44,7 @@ class StreamWriter:
         self._state = state = leader.state
         model = _find_model(context.config.models, state.opening.request.model)
         self._context_tokens = state.opening.request.context_tokens or model.context_tokens
-        self._is_enabled = self._is_fenced = self._has_stop_match = False
+        self._is_enabled = self._is_fenced = self._has_stop_match = self.has_stop_token = False
         self._reserved_end = max_tokens
         self.row = row = context.writers.table.allocate_row(leader)
         row.segment_number, row.stream_index = segment.number, state.opening.stream_index
@@ -157,6 +158,7 @@ class StreamWriter:
         if reason is None or self.row.next_offset == self.row.max_tokens:
             return reason or "length"
         self._check_early_finish(reason)
+        self.has_stop_token = True
         return reason
 
     def release(self) -> None:

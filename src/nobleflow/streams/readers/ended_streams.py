@@ -135,6 +135,10 @@ class EndedStreams:
         else:
             if not request.includes_prompt:
                 summary = msgspec.structs.replace(summary, generation_request=b"")
+            if evidence := summary.evidence:
+                token_ids = read_tokens().token_ids.tobytes() if request.includes_evidence else None
+                evidence = None if token_ids is None else msgspec.structs.replace(evidence, token_ids=token_ids)
+                summary = msgspec.structs.replace(summary, evidence=evidence)
             send(process_id, QueryResult(request.request_id, summary, is_provisional))
 
     def _release_local_reader(self, process_id: ProcessId, request: _Request) -> None:

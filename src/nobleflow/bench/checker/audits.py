@@ -1,0 +1,64 @@
+"""Audits: a liar can withdraw nothing for its lies, its users are refunded once, and no honest worker is penalized."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from nobleflow.bench.checker.billing import Settlement
+from nobleflow.bench.checker.results import CheckResult
+from nobleflow.bench.checker.stream import StreamHistory
+from nobleflow.bench.history import WorkerRecord
+
+
+@dataclass
+class AuditedPayments:
+    """By worker, its pay for the streams in which it lied, and for those that were refunded."""
+
+    lied: Counter[str] = field(default_factory=Counter)
+    refunded: Counter[str] = field(default_factory=Counter)
+
+    def merge(self, other: "AuditedPayments") -> None:
+        self.lied.update(other.lied)
+        self.refunded.update(other.refunded)
+
+
+def check_refund(
+    stream: StreamHistory, settlement: Settlement, liars: Mapping[str, WorkerRecord], payments: AuditedPayments
+) -> int:
+    """Return the refund that the wallet must have got."""
+    view = stream.read.receipt_view if stream.read else None
+    refund = view.refunded if view else 0
+    writers = (liars.get(epoch.worker_id) for epoch in stream.epochs)
+    is_justified = refund == settlement.charge and any(liar and liar.audit_state == "convicted" for liar in writers)
+    if refund and not is_justified:
+        reason = "the client got the receipt and made no SDK retry, and no convicted liar's stream is refunded in full"
+        stream.report("wrong_refund", f"refunded={refund}, but {reason}")
+    if (payee := liars.get(settlement.worker_id or "")) and settlement.payment:
+        if payee.lie == "garbage" or (payee.lie and stream.end and stream.end.reason == "stop"):
+            payments.lied[payee.worker_id] += settlement.payment
+            if payee.audit_state == "convicted" and not refund:
+                stream.report("missing_refund", f"the convicted {payee.worker_id} lied in it")
+        if refund:
+            payments.refunded[payee.worker_id] += settlement.payment
+    return refund if is_justified else 0
+
+
+def check_penalties(workers: Iterable[WorkerRecord], payments: AuditedPayments, result: CheckResult) -> None:
+    for worker in workers:
+        worker_id, clawed_back, withheld = worker.worker_id, worker.clawed_back, worker.withheld
+        if not (worker.lie or worker.has_refused_falsely):
+            if clawed_back or worker.suspension_count:
+                message = f"{clawed_back=}, suspension_count={worker.suspension_count}"
+                result.add_violation("honest_worker_penalized", worker_id, message)
+            continue
+        lied, refunded = payments.lied[worker_id], payments.refunded[worker_id]
+        if clawed_back + withheld < lied:
+            result.add_violation("liar_paid", worker_id, f"it earned {lied} by lying, but {clawed_back=}, {withheld=}")
+        if not (lied if worker.audit_state == "convicted" else 0) <= clawed_back <= refunded:
+            message = f"{clawed_back=}, but it earned {lied} by lying, and {refunded} for refunded streams"
+            result.add_violation("wrong_clawback", worker_id, message)
+        result.liar_count += 1
+        result.convicted_liar_count += worker.audit_state == "convicted"
+        result.liar_earned_credit_count += worker.earnings or 0
+        result.liar_clawed_back_credit_count += clawed_back
+        result.liar_withheld_credit_count += withheld

@@ -1,0 +1,148 @@
+"""Which settled streams are audited, and what follows from a verdict. See journal/audits.md.
+
+A sample is stored in the transaction of its settlement, and removed in that of its verdict. So no crash loses or
+repeats one, and the auditor needs no state of its own.
+"""
+
+from msgspec import msgpack
+
+from nobleflow.ledger.audits.withheld_pay import get_withheld_amount, release_pay
+from nobleflow.ledger.metadata.revocation_rules import revoke_subject
+from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, decode_receipt
+from nobleflow.ledger.wallets.reservation_rules import settle_receipt
+from nobleflow.protocol.audits import PROBATION_PASS_COUNT, AuditedPay, MarginPool, Sample, SettledAnswer, WorkerAudit
+from nobleflow.protocol.identifiers import get_segment_time
+from nobleflow.protocol.ledger import (
+    GetWorkerAudits,
+    OperationError,
+    RecordVerdict,
+    ReinstateWorker,
+    Settle,
+    SettleResult,
+    WorkerAuditList,
+)
+
+MAX_PENDING_ANSWERS = 12
+MAX_PENDING_REFUSALS = 2
+"""Both are for each worker. Anybody can send invalid prompts for free, so those must not displace answers."""
+PAYOUT_LAG_PASS_COUNT = 5
+"""Pay is released once this many passes have followed the one that covers it."""
+CLEARING_PASS_COUNT = 30
+"""They clear an unconfirmed failure. Most of them follow the probation, so the worker cannot predict them."""
+
+
+def settle_audited_receipt(state: LedgerState, operation: Settle, answer: SettledAnswer) -> SettleResult:
+    record = state.receipts.get(decode_receipt(operation.receipt))
+    was_open = record is not None and record.state == "reserved"
+    result = settle_receipt(state, operation)
+    if record is None or result.status != "settled" or not state.has_log:
+        return result
+    if was_open:
+        if answer.audit.is_enforced and record.worker_id and record.paid:
+            _withhold_pay(state, record.worker_id, record.paid)
+        for worker_id in answer.worker_ids:
+            _consider_sample(state, worker_id, operation.receipt, record, answer)
+    # A repeat gets the same answer, because no sample is scored before its router has journaled this one.
+    audits = filter(None, map(state.audits.get, answer.worker_ids))
+    result.is_sampled = any(sample.receipt == operation.receipt for audit in audits for sample in audit.samples)
+    return result
+
+
+def _withhold_pay(state: LedgerState, worker_id: str, amount: int) -> None:
+    withheld = get_withheld_amount(state, worker_id)
+    pay = state.changes.audited_pay[worker_id] = state.audited_pay.setdefault(worker_id, AuditedPay())
+    pay.earned, pay.released, pay.earned_at = pay.earned + amount, pay.earned - withheld, int(state.receipt_time)
+
+
+def _consider_sample(
+    state: LedgerState, worker_id: str, receipt: str, record: ReceiptRecord, answer: SettledAnswer
+) -> None:
+    created_at = record.created_at or get_segment_time(record.receipt)
+    if (audit := state.audits.get(worker_id)) is None:
+        audit = state.audits[worker_id] = WorkerAudit(worker_id, unverified_since=created_at)
+    if created_at < audit.unverified_since and not audit.passed_earnings:  # Streams settle out of order.
+        audit.unverified_since, state.changes.audits[worker_id] = created_at, audit
+    if _needs_sample(audit, answer):
+        earned = pay.earned if (pay := state.audited_pay.get(worker_id)) else 0
+        times = created_at, int(state.receipt_time)
+        audit.samples.append(
+            Sample(receipt, record.model or "", *times, earned, answer.audit.is_enforced, answer.is_refusal)
+        )
+        state.changes.audits[worker_id] = audit
+
+
+def _needs_sample(audit: WorkerAudit, answer: SettledAnswer) -> bool:
+    if audit.suspended_until:  # It gets no new stream, so only its open ones follow.
+        return True
+    pending_count = sum(sample.is_refusal == answer.is_refusal for sample in audit.samples)
+    if answer.is_refusal:
+        return pending_count < MAX_PENDING_REFUSALS
+    is_on_probation = audit.pass_count + pending_count < PROBATION_PASS_COUNT
+    return is_on_probation or (answer.audit.is_drawn and pending_count < MAX_PENDING_ANSWERS)
+
+
+def record_verdict(state: LedgerState, operation: RecordVerdict) -> WorkerAuditList:
+    audit = state.audits.get(operation.worker_id) or WorkerAudit(operation.worker_id)
+    sample = next((sample for sample in audit.samples if sample.receipt == operation.receipt), None)
+    # A convicted worker's samples stay until their money is returned.
+    if sample is not None and audit.is_convicted == (operation.outcome == "reversed"):
+        state.changes.audits[audit.worker_id] = audit
+        audit.pool = operation.pool
+        if operation.outcome == "failed":
+            _record_failure(state, audit, sample, operation.suspension_seconds)
+        elif operation.outcome in ("passed", "reported"):
+            _record_pass(state, audit, sample)
+        if operation.outcome != "failed" or not audit.is_convicted:
+            audit.samples.remove(sample)
+    return _list_audits([audit])
+
+
+def _record_failure(state: LedgerState, audit: WorkerAudit, sample: Sample, suspension_seconds: int) -> None:
+    audit.failed_receipts.append(sample.receipt)
+    audit.pass_count = 0
+    if not audit.suspended_until:
+        audit.suspension_count += 1
+        audit.suspended_until = int(state.receipt_time) + suspension_seconds
+        revoke_subject(state, f"suspension:{audit.worker_id}:{audit.suspension_count}")
+
+
+def _record_pass(state: LedgerState, audit: WorkerAudit, sample: Sample) -> None:
+    audit.pass_count += 1
+    if audit.failed_receipts and (audit.suspended_until or audit.pass_count < CLEARING_PASS_COUNT):
+        return
+    audit.failed_receipts.clear()
+    audit.unverified_since = max(audit.unverified_since, sample.created_at + 1)
+    audit.passed_earnings.append(sample.earned)
+    if len(audit.passed_earnings) > PAYOUT_LAG_PASS_COUNT:
+        release_pay(state, audit.worker_id, audit.passed_earnings.pop(0))
+
+
+def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAuditList | OperationError:
+    if (audit := state.audits.get(worker_id := operation.worker_id)) is None:
+        return OperationError("not_found", f"{worker_id=} has never served an audited model")
+    is_due = operation.is_pardon or audit.is_reinstatement_due(state.receipt_time)
+    if is_due and operation.suspension_count == audit.suspension_count:
+        state.changes.audits[worker_id] = audit
+        if audit.suspended_until:
+            audit.suspended_until = 0
+            revoke_subject(state, f"reinstatement:{worker_id}:{audit.suspension_count}")
+        if operation.is_pardon:
+            audit.samples, audit.failed_receipts, audit.pool = [], [], MarginPool()
+            audit.unverified_since = int(state.receipt_time)
+            release_pay(state, worker_id)
+    return _list_audits([audit])
+
+
+def find_audits(state: LedgerState, operation: GetWorkerAudits) -> WorkerAuditList:
+    return _list_audits(list(filter(None, map(state.audits.get, operation.worker_ids))))
+
+
+def collect_audit_keys(keys: StateKeys, operation: RecordVerdict | ReinstateWorker | GetWorkerAudits) -> None:
+    keys.audited_worker_ids.update(
+        operation.worker_ids if isinstance(operation, GetWorkerAudits) else [operation.worker_id]
+    )
+
+
+def _list_audits(audits: list[WorkerAudit]) -> WorkerAuditList:
+    """Return copies, because later operations of the transaction change the rows."""
+    return WorkerAuditList(msgpack.decode(msgpack.encode(audits), type=list[WorkerAudit]))

@@ -1,0 +1,287 @@
+"""The auditor against a real ledger service, with routers that serve prepared streams."""
+
+import itertools
+import time
+from array import array
+from types import SimpleNamespace
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from nobleflow.auditor import auditor as auditor_module
+from nobleflow.auditor import reversal
+from nobleflow.auditor.auditor import Auditor
+from nobleflow.auditor.metrics import AuditorMetrics
+from nobleflow.auditor.simulated_scorer import SimulatedScorer
+from nobleflow.ledger.audits.rules import CLEARING_PASS_COUNT, MAX_PENDING_ANSWERS, MAX_PENDING_REFUSALS
+from nobleflow.ledger.audits.withheld_pay import IDLE_RELEASE_SECONDS
+from nobleflow.ledger.client import LedgerError, LedgerUnavailableError
+from nobleflow.ledger.service import transactions
+from nobleflow.protocol import ledger as protocol
+from nobleflow.protocol.audits import (
+    PROBATION_PASS_COUNT,
+    AuditLimits,
+    Evidence,
+    ModelAudit,
+    SettledAnswer,
+    StreamAudit,
+)
+from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
+from nobleflow.protocol.streams import Assignment, StreamSummary
+from nobleflow.worker.simulated_text import apply_seed
+from tests.integration.ledger.support import build_reserve
+
+pytestmark = pytest.mark.parametrize("database", ["sqlite-log"], indirect=True)
+
+TOKEN_COUNT = 10
+BALANCE = 100_000
+REQUEST = GenerationRequest(prompt_token_ids=[1, 2, 3], seed=7, is_auditable=True)
+HONEST_TOKEN_IDS = apply_seed(REQUEST, 0, range(TOKEN_COUNT))
+MODEL = replace(SIMULATED_MODEL, audit=ModelAudit(0.01, AuditLimits(0.016, 2.0, TOKEN_COUNT), suspension_seconds=60))
+
+
+class Fleet:
+    """Settles streams as routers do, and implements the auditor's RouterClient."""
+
+    def __init__(self, ledger, monkeypatch):
+        self.ledger, self.model, self.streams = ledger, MODEL, {}
+        self._offset_seconds = 0
+        monkeypatch.setattr(ledger, "get_receipt_time", self.get_time)
+        monkeypatch.setattr(transactions, "time", SimpleNamespace(time=self.get_time))
+        monkeypatch.setattr("nobleflow.ledger.log.audit_backlog.time", SimpleNamespace(time=self.get_time))
+        monkeypatch.setattr("nobleflow.ledger.client.FLUSH_INTERVAL_SECONDS", 0.0)
+
+    def get_time(self):
+        return time.time() + self._offset_seconds
+
+    def advance_time(self, seconds):
+        self._offset_seconds += seconds
+
+    async def fetch_models(self):
+        return {self.model.name: self.model}
+
+    async def fetch_stream(self, receipt):
+        return self.streams.get(receipt)
+
+    async def settle_stream(self, *epochs, is_drawn=False, is_refusal=False):
+        """Each epoch is a worker id, its token count and whether it lies. Return the receipt, and if it is sampled."""
+        self.advance_time(1)
+        token_ids, assignments = [], []
+        for epoch, (worker_id, token_count, is_lie) in enumerate(epochs, 1):
+            assignments.append(Assignment(epoch, worker_id, len(token_ids), "lost", 0.0))
+            token_ids += [token_id + is_lie for token_id in HONEST_TOKEN_IDS[len(token_ids) :][:token_count]]
+        reserve = build_reserve(
+            wallet_id="bob", age_seconds=-self._offset_seconds, model=MODEL.name, created_at=int(self.get_time())
+        )
+        await self.ledger.execute(reserve)
+        audit = StreamAudit(is_drawn, is_enforced=self.model.audit.limits is not None)
+        answer = SettledAnswer(audit, [worker_id for worker_id, _, _ in epochs], is_refusal)
+        self.settlement = protocol.Settle(reserve.receipt, len(token_ids), *epochs[-1][:2], "bob", answer=answer)
+        if is_sampled := (await self.ledger.execute(self.settlement)).is_sampled:
+            digest, packed_ids = MODEL.compute_fingerprint_digest(), array("I", token_ids).tobytes()
+            evidence = Evidence(msgpack.encode(REQUEST), digest, False, packed_ids)
+            self.streams[reserve.receipt] = StreamSummary(None, assignments, 0, None, True, evidence=evidence)
+        return reserve.receipt, is_sampled
+
+    async def answer(self, worker_id, count=1, *, is_lie=False, is_drawn=False):
+        epoch = worker_id, TOKEN_COUNT, is_lie
+        return [await self.settle_stream(epoch, is_drawn=is_drawn) for _ in range(count)]
+
+    def create_auditor(self, ledger=None, scorer=None):
+        scorers = {MODEL.name: (MODEL, scorer or SimulatedScorer(MODEL))}
+        return Auditor(ledger or self.ledger, self, scorers, AuditorMetrics())
+
+    async def run_audits(self):
+        await self.create_auditor().run_round()
+
+    async def pass_audits(self, worker_id, count):
+        for _ in range(count):
+            await self.answer(worker_id, is_drawn=True)
+            await self.run_audits()
+
+    async def get_account(self, worker_id):
+        return (await self.ledger.get_worker_accounts([worker_id]))[0]
+
+    async def get_audit(self, worker_id):
+        return (await self.ledger.execute(protocol.GetWorkerAudits([worker_id]))).audits[0]
+
+    async def list_refunds(self, streams):
+        return [info.refunded for info in await self.ledger.get_receipts([receipt for receipt, _ in streams])]
+
+
+@pytest.fixture
+async def fleet(ledger, monkeypatch):
+    await ledger.create_wallets(["bob"], BALANCE)
+    yield Fleet(ledger, monkeypatch)
+    assert (await ledger.execute(protocol.Audit())).violations == []
+
+
+async def test_new_worker_is_always_sampled_and_a_trusted_one_only_if_drawn(fleet):
+    streams = await fleet.answer("ann", PROBATION_PASS_COUNT + 1)
+    assert [is_sampled for _, is_sampled in streams] == [True] * PROBATION_PASS_COUNT + [False]
+
+    await fleet.run_audits()
+
+    assert (await fleet.get_account("ann")).audit_state == "trusted"
+    assert not (await fleet.answer("ann"))[0][1]
+    assert (await fleet.answer("ann", is_drawn=True))[0][1]
+
+
+async def test_repeated_settlement_gets_the_same_answer_and_changes_nothing(fleet):
+    await fleet.answer("ann")
+
+    assert (await fleet.ledger.execute(fleet.settlement)).is_sampled
+    assert len((await fleet.get_audit("ann")).samples) == 1
+    assert (await fleet.get_account("ann")).withheld == TOKEN_COUNT
+
+
+async def test_backlog_is_bounded_without_an_auditor_and_lists_new_workers_first(fleet):
+    await fleet.pass_audits("ann", PROBATION_PASS_COUNT)
+    await fleet.answer("ann", MAX_PENDING_ANSWERS + 3, is_drawn=True)
+    for _ in range(MAX_PENDING_REFUSALS + 3):
+        await fleet.settle_stream(("new", 0, False), is_refusal=True)
+
+    page = await fleet.ledger.execute(protocol.ListDueAudits([MODEL.name]))
+
+    counts = [(audit.worker_id, len(audit.samples)) for audit in page.audits]
+    assert counts == [("new", MAX_PENDING_REFUSALS), ("ann", MAX_PENDING_ANSWERS)]
+    assert page.backlog.sample_count == MAX_PENDING_ANSWERS + MAX_PENDING_REFUSALS
+    assert page.backlog.oldest_sample_seconds >= MAX_PENDING_ANSWERS
+    shards = [await fleet.ledger.execute(protocol.ListDueAudits([MODEL.name], 10, index, 4)) for index in range(4)]
+    assert sorted(audit.worker_id for shard in shards for audit in shard.audits) == ["ann", "new"]
+
+
+async def test_payout_lags_by_five_passes_and_an_idle_week_releases_the_rest(fleet):
+    await fleet.pass_audits("ann", 8)
+    assert (await fleet.get_account("ann")).withheld == 5 * TOKEN_COUNT
+    with pytest.raises(LedgerError, match="awaits audits"):
+        await fleet.ledger.execute(protocol.WithdrawEarnings("payout", "ann", "first", 3 * TOKEN_COUNT + 1))
+    await fleet.ledger.execute(protocol.WithdrawEarnings("payout", "ann", "second", 3 * TOKEN_COUNT))
+
+    fleet.advance_time(IDLE_RELEASE_SECONDS)
+
+    assert (await fleet.get_account("ann")).withheld == 0
+    await fleet.answer("ann")
+    assert (await fleet.get_account("ann")).withheld == TOKEN_COUNT
+
+
+async def test_one_failure_suspends_for_a_time_and_costs_nothing_once_passes_clear_it(fleet):
+    streams = await fleet.answer("ann", is_lie=True)
+    await fleet.run_audits()
+    await fleet.run_audits()
+    assert (await fleet.get_account("ann")).audit_state == "suspended"
+
+    fleet.advance_time(IDLE_RELEASE_SECONDS)
+    await fleet.run_audits()
+
+    revocations = await fleet.ledger.execute(protocol.ListRevocations())
+    assert revocations.suspensions == revocations.reinstatements == [("ann", "1")]
+    await fleet.pass_audits("ann", CLEARING_PASS_COUNT - 1)
+    account = await fleet.get_account("ann")
+    assert account.withheld == account.earnings
+    await fleet.pass_audits("ann", 6)
+    account = await fleet.get_account("ann")
+    assert (account.audit_state, account.withheld, account.clawed_back) == ("trusted", 5 * TOKEN_COUNT, 0)
+    assert await fleet.list_refunds(streams) == [0]
+
+
+async def test_each_epoch_counts_against_its_own_worker_and_short_ones_are_pooled(fleet):
+    streams = [await fleet.settle_stream(("liar", 6, True), ("ann", 4, False)) for _ in range(3)]
+    await fleet.run_audits()
+
+    honest_audit, account = await fleet.get_audit("ann"), await fleet.get_account("ann")
+    assert (honest_audit.pass_count, honest_audit.suspension_count, account.balance) == (1, 0, 12)
+    assert (await fleet.get_audit("liar")).state == "convicted"
+    assert await fleet.list_refunds(streams) == [TOKEN_COUNT] * 3
+
+
+class CrashingLedger:
+    """Fails from the call with `crash_index` on. That call takes effect, and its answer is lost."""
+
+    def __init__(self, ledger, crash_index):
+        self._ledger, self._remaining_count = ledger, crash_index
+        self.get_receipts, self.get_receipt_time = ledger.get_receipts, ledger.get_receipt_time
+
+    async def execute(self, operation, timeout_seconds):
+        remaining_count = self._remaining_count = self._remaining_count - 1
+        result = await self._ledger.execute(operation) if remaining_count >= -1 else None
+        if remaining_count < 0:
+            raise LedgerUnavailableError("crashed")
+        return result
+
+
+async def test_conviction_reverses_the_streams_since_the_last_pass_once_despite_a_crash_at_every_call(
+    fleet, monkeypatch
+):
+    monkeypatch.setattr(reversal, "PAGE_SIZE", 2)
+    await fleet.pass_audits("liar", PROBATION_PASS_COUNT)
+    lies = await fleet.answer("liar", 3, is_lie=True) + await fleet.answer("liar", 2, is_lie=True, is_drawn=True)
+
+    for crash_index in itertools.count():
+        try:
+            await fleet.create_auditor(CrashingLedger(fleet.ledger, crash_index)).run_round()
+            break
+        except LedgerUnavailableError:
+            pass
+    lies += await fleet.answer("liar", is_lie=True)  # Its router was down at the conviction.
+    await fleet.run_audits()
+
+    assert crash_index > 10
+    assert await fleet.list_refunds(lies) == [TOKEN_COUNT] * 6
+    account = await fleet.get_account("liar")
+    assert (account.audit_state, account.clawed_back, account.withheld) == ("convicted", 60, 50)
+    assert (await fleet.ledger.get_wallets(["bob"]))[0].balance == BALANCE - PROBATION_PASS_COUNT * TOKEN_COUNT
+    fleet.advance_time(IDLE_RELEASE_SECONDS)
+    await fleet.run_audits()
+    assert await fleet.get_account("liar") == account
+
+
+async def test_uncalibrated_model_only_reports(fleet, caplog):
+    fleet.model = replace(MODEL, audit=ModelAudit())
+    streams = await fleet.answer("liar", 3, is_lie=True)
+
+    await fleet.run_audits()
+
+    assert [record.message for record in caplog.records].count("audit failed") == 3
+    account, audit = await fleet.get_account("liar"), await fleet.get_audit("liar")
+    assert (account.balance, account.withheld, audit.suspension_count, audit.samples) == (30, 0, 0, [])
+    assert await fleet.list_refunds(streams) == [0] * 3
+
+
+class BrokenScorer:
+    async def score_answer(self, answer):
+        raise MemoryError
+
+
+async def test_scorer_that_keeps_failing_stops_the_auditor_and_loses_no_sample(fleet):
+    await fleet.answer("ann", auditor_module.MAX_SCORER_FAILURES)
+
+    with pytest.raises(auditor_module.ScorerFailedError):
+        await fleet.create_auditor(scorer=BrokenScorer()).run()
+
+    assert len((await fleet.get_audit("ann")).samples) == auditor_module.MAX_SCORER_FAILURES
+
+
+async def test_expired_stream_and_broken_scorer_give_no_verdict(fleet):
+    (expired_receipt, _), (receipt, _) = await fleet.answer("ann", 2)
+    del fleet.streams[expired_receipt]
+
+    await fleet.create_auditor(scorer=BrokenScorer()).run_round()
+    assert [sample.receipt for sample in (await fleet.get_audit("ann")).samples] == [receipt]
+    fleet.advance_time(auditor_module.MAX_SAMPLE_AGE_SECONDS + 1)
+    await fleet.create_auditor(scorer=BrokenScorer()).run_round()
+
+    audit = await fleet.get_audit("ann")
+    assert (audit.samples, audit.pass_count, audit.suspension_count) == ([], 0, 0)
+
+
+async def test_refusal_fails_only_if_the_prompt_is_valid(fleet):
+    await fleet.settle_stream(("ann", 0, False), is_refusal=True)
+    await fleet.create_auditor(scorer=SimulatedScorer(replace(MODEL, context_tokens=3))).run_round()
+    await fleet.settle_stream(("liar", 0, False), is_refusal=True)
+    await fleet.run_audits()
+
+    audit = await fleet.get_audit("ann")
+    assert (audit.state, audit.samples, audit.pass_count) == ("probation", [], 0)
+    assert (await fleet.get_audit("liar")).state == "suspended"
