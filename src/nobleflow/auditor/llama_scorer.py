@@ -57,7 +57,8 @@ class LlamaScorer:
         context: LlamaContext,
         executor: ThreadPoolExecutor,
     ) -> None:
-        self._context_tokens = model.context_tokens
+        self._context_tokens = _get_worker_context_tokens(model)
+        self._prompt_limit = min(self._context_tokens, model.context_tokens)
         self._chat_template = loaded_model.properties.chat_template
         self._client = client
         self._vocabulary_size = len(tokens)
@@ -72,7 +73,7 @@ class LlamaScorer:
             token_ids = await self._client.tokenize_prompt(request, self._context_tokens)
         except (PromptTooLongError, LlamaRequestError):
             return False
-        return 0 < len(token_ids) < self._context_tokens and max(token_ids) < self._vocabulary_size
+        return 0 < len(token_ids) < self._prompt_limit and max(token_ids) < self._vocabulary_size
 
     async def score_answer(self, answer: AuditedAnswer) -> list[float]:
         request = answer.request
@@ -171,10 +172,15 @@ async def open_llama_scorer(
         matcher_pool = resources.enter_context(closing(MatcherPool(tokens, {*control_token_ids, *stop_token_ids})))
         # One thread runs all calls in their order, so `close` follows a cancelled call that is still running.
         executor = resources.enter_context(ThreadPoolExecutor(1))
-        arguments = Path(program_path), model_file, model.context_tokens, thread_count or _count_cores()
+        arguments = Path(program_path), model_file, _get_worker_context_tokens(model), thread_count or _count_cores()
         context = await asyncio.wrap_future(executor.submit(LlamaContext, *arguments))
         resources.push_async_callback(lambda: asyncio.wrap_future(executor.submit(context.close)))
         yield LlamaScorer(model, loaded_model, client, tokens, stop_token_ids, matcher_pool, context, executor)
+
+
+def _get_worker_context_tokens(model: ModelConfig) -> int:
+    """The fingerprint fixes it, even if the operator has edited the entry's `context_tokens`."""
+    return model.fingerprint_parts.context_tokens if model.fingerprint_parts else model.context_tokens
 
 
 def _verify_model(model: ModelConfig, loaded_model: LoadedModel, tool_prompts: str) -> None:
@@ -182,8 +188,8 @@ def _verify_model(model: ModelConfig, loaded_model: LoadedModel, tool_prompts: s
     parts, identity = model.fingerprint_parts, loaded_model.identity
     if options := list(identity.model_options or (parts.model_options if parts else ())):
         raise WorkerError(f"the auditor cannot apply llama-server's {options=}")
-    entry = ServedModel(model.name, model.fingerprint, model.context_tokens, parts)
-    if differences := identity.list_differences(entry, model.context_tokens):
+    entry = ServedModel(model.name, model.fingerprint, _get_worker_context_tokens(model), parts)
+    if differences := identity.list_differences(entry, entry.context_tokens):
         raise WorkerError("; ".join(differences))
     if parts and parts.tool_prompts not in ("", tool_prompts):
         raise WorkerError("this llama-server builds other prompts with tools than the reference server")

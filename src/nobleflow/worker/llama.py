@@ -363,7 +363,8 @@ class LlamaGenerator:
     def _fail_job(self, job: Job, error: LlamaRequestError) -> None:
         if error.status != HTTPStatus.BAD_REQUEST:
             self._listener.handle_job_failed(job, "failed")
-        elif job.prefix_token_ids or job.token_ids:
+        elif job.prefix_token_ids or job.token_ids or job.request.is_auditable:
+            # An auditor, which only tokenizes the prompt, would take `invalid_prompt` for a lie.
             self._listener.handle_job_failed(job, "invalid_request")
         else:
             self._listener.handle_job_failed(job, "invalid_prompt")

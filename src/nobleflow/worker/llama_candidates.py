@@ -58,7 +58,9 @@ class CandidateSampler:
     def plan_listings(self, settings: Settings, mask: TokenMask | None) -> Iterator[Listing]:
         """The token is drawn from the first listing that has an allowed one."""
         penalty_names = [name for name in settings["samplers"] if name in ("penalties", "dry")]
-        if mask is None or mask.allowed_count > MAX_RAISED_COUNT:
+        if mask is None:
+            yield Listing(penalty_names, [], self._count_plain_candidates(settings))
+        elif mask.allowed_count > MAX_RAISED_COUNT:
             yield Listing(penalty_names, [], CANDIDATE_COUNT)
         else:
             raised_ids = mask.list_allowed_tokens()
@@ -66,6 +68,12 @@ class CandidateSampler:
             yield Listing(penalty_names, raised_ids, min(len(raised_ids), CANDIDATE_COUNT))
         raised_ids = list(islice(mask.iterate_allowed_tokens(), SECOND_RAISED_COUNT)) if mask else []
         yield Listing([], raised_ids, SECOND_CANDIDATE_COUNT)
+
+    def _count_plain_candidates(self, settings: Settings) -> int:
+        """Each costs time, and those beyond top-k matter only if top-p comes first."""
+        names = [name for name in settings["samplers"] if name in ("top_k", "top_p")]
+        top_k: int = settings["top_k"] if names[:1] == ["top_k"] and settings["top_k"] > 0 else CANDIDATE_COUNT
+        return min(top_k + (len(self.stop_token_ids) if settings["ignore_eos"] else 0), CANDIDATE_COUNT)
 
     async def sample_token(
         self,

@@ -6,7 +6,7 @@ See journal/llama-context-cache.md.
 
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NamedTuple
@@ -48,9 +48,11 @@ class Slot:
     queued_count: int = 0
     """The operations that must precede its job's first call."""
 
-    def count_cached_tokens(self, scope: bytes, context: Sequence[int]) -> int:
+    def count_cached_tokens(self, scope: bytes, context: list[int]) -> int:
         if scope != self.scope:
             return 0
+        if context[: len(self.token_ids)] == self.token_ids:  # As in every decoding step.
+            return len(self.token_ids)
         differences = (index for index, (a, b) in enumerate(zip(self.token_ids, context, strict=False)) if a != b)
         return next(differences, min(len(self.token_ids), len(context)))
 

@@ -20,6 +20,7 @@ from nobleflow.protocol.generation import ChatMessage, GenerationRequest, ModelC
 from nobleflow.protocol.grammars import build_grammar
 from nobleflow.protocol.sampling import SamplerOptions, SamplingDefaults
 from nobleflow.worker import llama_candidates
+from nobleflow.worker.interface import WorkerError
 from tests.integration.llama.gguf_files import END_OF_TEXT, get_token_id, write_model
 from tests.support.integration.commands import run_command
 
@@ -102,11 +103,14 @@ async def test_each_kind_of_lie_fails(server, start_server, entry, open_scorer, 
 
 
 async def test_unscorable_requests_are_refused_and_leave_the_scorer_usable(server, entry, open_scorer):
-    async with open_answer_writer(server.client, entry) as writer, open_scorer() as scorer:
+    edited_entry = replace(entry, context_tokens=4 * entry.context_tokens)
+    async with open_answer_writer(server.client, entry) as writer, open_scorer(edited_entry) as scorer:
         answer = await writer.write_answer(CalibrationRequest(build_request(ignore_eos=True), 20, []))
         invalid_requests = [build_request("x" * 1024), GenerationRequest(prompt_token_ids=[1 << 30])]
         validities = [await scorer.is_prompt_valid(request) for request in (answer.request, *invalid_requests)]
         assert validities == [True, False, False]
+        with pytest.raises(WorkerError, match="invalid_request"):  # The server refuses the call, after tokenizing.
+            await writer.write_answer(CalibrationRequest(replace(invalid_requests[1], is_auditable=True), 5, []))
         for request in (
             invalid_requests[0],
             build_request(seed=-1),
