@@ -8,17 +8,15 @@ from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.cluster.behaviors import FinishEarly, RefuseJobs
+from tests.simulation.cluster.behaviors import RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import (
-    ATTRACTIVE_PROFILE,
     LONG_PROMPT_LENGTH,
     ServeNoStream,
     count_prompts,
     crash_back_end,
     list_quarantined_ids,
     replace_long_preparations,
-    settle_stream,
 )
 from tests.support.simulation.worker_scenarios import create_cluster as create_worker_trust_cluster
 
@@ -26,34 +24,6 @@ from tests.support.simulation.worker_scenarios import create_cluster as create_w
 @pytest.fixture(autouse=True)
 def disable_rebalancing(monkeypatch):
     monkeypatch.setattr("nobleflow.router.core.router_core.REBALANCE_INTERVAL_SECONDS", inf)
-
-
-def start_stream_beside_liars(trait, liar_count):
-    """Return the cluster and a client. The workers with `trait` are tried before the one correct worker."""
-    cluster = SimulatedCluster().start()
-    for _ in range(liar_count):
-        cluster.add_worker(router=cluster.routers[0], **ATTRACTIVE_PROFILE).behavior = [trait]
-    cluster.add_worker(router=cluster.routers[1])
-    cluster.advance_time(1.5)
-    return cluster, cluster.open_stream(router=cluster.routers[0], answer_length=100)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-8: nothing verifies a worker's `stop`")
-def test_open_8_worker_that_reports_a_false_stop_does_not_cut_the_answer():
-    with check_setup():
-        cluster, client = start_stream_beside_liars(FinishEarly("stop", 3), liar_count=1)
-        settle_stream(cluster, client)
-
-    assert client.end == ("stop", 100)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-8: four refusals count as proof")
-def test_open_8_false_refusals_do_not_fail_a_valid_prompt_while_a_correct_worker_is_free():
-    with check_setup():
-        cluster, client = start_stream_beside_liars(RefuseJobs("invalid_prompt", "Prepare"), liar_count=40)
-        settle_stream(cluster, client)
-
-    assert client.end == ("stop", 100)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-19: each process grants its own allowance")

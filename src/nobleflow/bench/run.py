@@ -6,8 +6,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from nobleflow.bench.checker import check_history
 from nobleflow.bench.host import HostOptions, run_host
 from nobleflow.bench.node_faults import HostedNodes
@@ -17,19 +15,19 @@ from nobleflow.bench.report.files import write_report_files
 from nobleflow.bench.report.measurements import load_measurements
 from nobleflow.bench.server_monitor import MonitoredNode
 from nobleflow.bench.settings import ClientApi, RunSettings, read_cluster_description
-from nobleflow.bench.workload import Audit, Workload
+from nobleflow.bench.workload import Workload
 from nobleflow.localcluster import ClusterConfig, LocalCluster
+from nobleflow.localcluster.config import SIMULATED_LIMITS
 from nobleflow.network.tasks import run_background_tasks
-from nobleflow.protocol.audits import AuditLimits, ModelAudit
-from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.audits import ModelAudit
 
 
 async def run_on_local_cluster(
     workload_name: str, workload: Workload, scale: float, api: ClientApi, config: ClusterConfig, options: HostOptions
 ) -> None:
     print_status(f"starting {config.router_count} routers and the {config.ledger} ledger in {config.directory}")
-    if workload.audit:
-        config = replace(config, router_options={"models": _encode_models(workload.audit), **config.router_options})
+    if audit := workload.audit:
+        config = replace(config, audit=ModelAudit(audit.sample_ratio, SIMULATED_LIMITS, audit.suspension_s))
     async with LocalCluster(config) as cluster:
         settings = RunSettings(
             workload_name=workload_name,
@@ -46,12 +44,6 @@ async def run_on_local_cluster(
         interval_seconds = workload.audit and workload.audit.auditor_kill_interval_s
         with run_background_tasks([partial(_restart_auditor, cluster, interval_seconds)] if interval_seconds else []):
             await run_host(settings, options, cluster, nodes)
-
-
-def _encode_models(audit: Audit) -> str:
-    """The simulated model's margins are 0 or infinite, so any limits do."""
-    settings = ModelAudit(audit.sample_ratio, AuditLimits(0.016, 2.0), audit.suspension_s)
-    return msgspec.json.encode([msgspec.structs.replace(SIMULATED_MODEL, audit=settings)]).decode()
 
 
 async def _restart_auditor(cluster: LocalCluster, interval_seconds: float) -> None:

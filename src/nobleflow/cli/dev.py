@@ -16,9 +16,10 @@ import typer
 
 from nobleflow.cli.common import DEFAULT_DATA_DIR, CommandError, escape_control_characters
 from nobleflow.localcluster import ClusterConfig, ClusterError, LedgerKind, LocalCluster, Node
-from nobleflow.localcluster.config import validate_router_count
+from nobleflow.localcluster.config import SIMULATED_LIMITS, validate_router_count
 from nobleflow.localcluster.control import serve_control
 from nobleflow.network.event_loop import run_event_loop
+from nobleflow.protocol.audits import ModelAudit
 
 app = typer.Typer()
 
@@ -37,6 +38,7 @@ def run_dev(
     ] = 8400,
     ledger: Annotated[LedgerKind, typer.Option(help="One SQLite node, or three PostgreSQL nodes.")] = "sqlite",
     processes_per_router: Annotated[int, typer.Option(min=1, max=64, help="Processes of each router.")] = 1,
+    audit_ratio: Annotated[float, typer.Option(min=0, max=1, help="Run an auditor, with this sample ratio.")] = 0.0,
 ) -> None:
     """Run a local cluster of routers, a ledger and simulated workers until interrupted."""
     validate_router_count(routers)
@@ -47,6 +49,7 @@ def run_dev(
         worker_count=workers,
         ledger=ledger,
         base_port=base_port,
+        audit=ModelAudit(audit_ratio, SIMULATED_LIMITS) if audit_ratio else None,
     )
     run_until_signal(_serve_cluster(config))
 
@@ -77,6 +80,8 @@ async def _serve_cluster(config: ClusterConfig) -> None:
         file=sys.stderr,
     )
     async with LocalCluster(config) as cluster, serve_control(cluster) as control_url:
+        if config.audit:
+            await cluster.add_auditor()
         print(_build_summary(cluster, control_url), flush=True)
         await _report_exits(cluster)
 

@@ -6,12 +6,15 @@ from pathlib import Path
 from typing import Literal
 
 from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.audits import AuditLimits, ModelAudit
 
 LedgerKind = Literal["sqlite", "postgres"]
 Options = Mapping[str, object]
 """Flags of a command: `{"log_level": "debug"}` is `--log-level debug`. True is a bare flag, a list repeats it."""
 
 MIN_ROUTER_COUNT = 3
+SIMULATED_LIMITS = AuditLimits(max_mean_margin=0.016, max_token_margin=2.0)
+"""The simulated model's margins are 0 or infinite, so any limits do."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -29,6 +32,8 @@ class ClusterConfig:
     router_options: Options = field(default_factory=dict)
     worker_options: Options = field(default_factory=dict)
     ledger_options: Options = field(default_factory=dict)
+    audit: ModelAudit | None = None
+    """Of the simulated model. `LocalCluster.add_auditor` starts an auditor."""
     server_cpus: Sequence[int] = ()
     """Each router gets the next `processes_per_router` of these CPUs, cyclically. The ledger may use all of them."""
     tls: bool = False

@@ -189,6 +189,7 @@ class LocalCluster:
         self.auditors.append(auditor)
         auditor.start()
         await self.wait_until_ready([auditor])
+        self._write_cluster_file()
         return auditor
 
     async def add_router(self) -> RouterNode:
@@ -340,6 +341,7 @@ class LocalCluster:
             "tls_ca_file": self._authority and str(self._authority.ca_file),
             "routers": [router.build_description() for router in self.routers],
             "workers": [worker.build_description() for worker in self.workers],
+            "auditors": [auditor.build_description() for auditor in self.auditors],
             "ledger": [node.build_description() for node in self.ledger_nodes],
         }
         write_private_file(self.cluster_file, msgspec.json.format(msgspec.json.encode(description)) + b"\n")

@@ -4,6 +4,8 @@ import itertools
 import sys
 from collections.abc import Sequence
 
+import msgspec
+
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.localcluster.cleanup_process import CleanupProcess
 from nobleflow.localcluster.config import ClusterConfig, Options
@@ -13,6 +15,7 @@ from nobleflow.localcluster.network import Network
 from nobleflow.localcluster.node import LedgerNode, Node, RouterNode, WorkerNode
 from nobleflow.localcluster.ports import PortAllocator
 from nobleflow.protocol.credentials import Secrets, compute_max_slots, sign_worker_credential
+from nobleflow.protocol.generation import SIMULATED_MODEL
 
 _POSTGRES_NODE_COUNT = 3
 _PORTS_PER_POSTGRES_NODE = 6
@@ -163,6 +166,8 @@ class NodeFactory:
             "seeds": ",".join(seed.peer_address for seed in routers[:SEED_COUNT]),
             "ledger_addresses": ",".join(node.address for node in ledger_nodes),
         }
+        if audit := self._config.audit:
+            options["models"] = msgspec.json.encode([msgspec.structs.replace(SIMULATED_MODEL, audit=audit)]).decode()
         options |= build_zone_options(router.node_id, self._config.zone_count)
         if self._authority:
             options |= self._authority.issue_certificate(router.node_id, f"IP:{router.host}").router_options
