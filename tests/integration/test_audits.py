@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nobleflow.protocol.audits import AuditLimits, ModelAudit
+from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import AUDITABLE, SIMULATED_MODEL
 from nobleflow.protocol.ledger import GetWorkerAudits, ListDueAudits
 from nobleflow.protocol.streams import StreamSummary
@@ -73,9 +74,11 @@ async def test_liars_lose_their_pay_and_their_successor_does_not_through_worker_
     await probe.verify_balance(60)
     ca_file = cluster.directory.tls_directory / "ca.pem"
     assert await run_json_command(cluster, "volunteer", "balances", "--tls-ca-file", ca_file) == []
+    first, *_ = await run_json_command(cluster, "volunteer", "list", "--sort", "withheld", "--tls-ca-file", ca_file)
+    assert (first["worker_id"], first["withheld"]) == (honest.node_id, account.balance)
 
 
-async def test_false_refusals_suspend_their_workers_until_a_pardon_and_the_retry_is_answered(start_probe):
+async def test_false_refusals_suspend_their_workers_until_a_pardon_and_the_retry_is_answered(start_probe, monkeypatch):
     probe = await start_probe(router_options=ROUTER_OPTIONS)
     cluster = probe.cluster
     await cluster.add_auditor()
@@ -93,6 +96,8 @@ async def test_false_refusals_suspend_their_workers_until_a_pardon_and_the_retry
     assert await probe.create_stream(20).wait_for_end() == build_done(20)
     record = await run_json_command(cluster, "audit", "show", liars[0].worker_id)
     assert (record["state"], record["failed_receipts"]) == ("suspended", [refused.receipt])
+    monkeypatch.setenv("NOBLEFLOW_WORKER_CREDENTIAL", sign_worker_credential(cluster.secrets, liars[0].worker_id))
+    assert "\nSuspended: " in (await run_command("standing", "--router", cluster.worker_urls[0])).stdout
     assert (await run_json_command(cluster, "audit", "pardon", liars[0].worker_id, "--force"))["state"] == "probation"
     await liars[0].connect(cluster.routers[0])
 

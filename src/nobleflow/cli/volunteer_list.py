@@ -31,6 +31,8 @@ _COLUMNS: dict[str, Callable[[WorkerStatus], Any]] = {
     "quarantines": lambda worker: worker.quarantine.count if worker.quarantine else 0,
     "last-cause": lambda worker: worker.quarantine and worker.quarantine.last_cause,
     "seconds-left": lambda worker: worker.quarantine and worker.quarantine.remaining_seconds,
+    "audit": lambda worker: worker.audit_state or None,
+    "withheld": lambda worker: worker.withheld,
     "earnings": lambda worker: worker.earnings,
     "balance": lambda worker: worker.balance,
 }
@@ -46,7 +48,7 @@ def list_volunteers(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """List the workers with their slots, speeds, unpaid answers, quarantines and earnings."""
+    """List the workers with their slots, speeds, unpaid answers, quarantines, audit states and earnings."""
     if (get_value := _COLUMNS.get(sort.lower())) is None:
         raise ConfigError(f"{sort=} must be one of {', '.join(_COLUMNS)}")
     workers = _fetch_workers(AdminClient(admin))

@@ -190,6 +190,10 @@ class WorkerAgent:
         self.close()
         self._observer.handle_rejected(message)
 
+    def handle_duplicate(self, message: str) -> None:
+        self.close()
+        self._observer.handle_duplicate(message)
+
     def handle_partial_frame(self) -> None:
         self._preparations.report_progress()
         self._reporter.expect_job()
@@ -213,9 +217,7 @@ class WorkerAgent:
         elif isinstance(frame, Earnings):
             self._observer.handle_earnings(frame)
         elif isinstance(frame, Rejected):
-            self._observer.handle_served_models(frame.served_models)
-            if frame.is_duplicate:
-                self._observer.handle_duplicate(frame.message)
+            self._observer.handle_refusal(frame)
 
     def _prepare_job(self, frame: Prepare) -> None:
         if frame.receipt in self.jobs:

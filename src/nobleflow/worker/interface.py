@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimResult, Earnings, RefusalReason, ServedModel, Welcome
+from nobleflow.protocol.worker import ClaimResult, Earnings, RefusalReason, Rejected, ServedModel, Welcome
 from nobleflow.worker.context_cache import ContextCache
 from nobleflow.worker.job import Job
 
@@ -150,14 +150,15 @@ class WorkerObserver:
     def handle_recovered(self) -> None:
         """The connection of the last `handle_connected` works again, after `handle_disconnected`."""
 
-    def handle_served_models(self, models: list[ServedModel]) -> None:
-        """Precedes a router's rejection. The list is empty unless the worker's model is the cause."""
+    def handle_refusal(self, refusal: Rejected) -> None:
+        """One router has rejected the worker. The `handle_disconnected` or `handle_rejected` for that follows."""
 
     def handle_rejected(self, message: str) -> None:
         """The routers refused this worker permanently, and the agent has closed."""
 
     def handle_duplicate(self, message: str) -> None:
-        """Another worker serves with this one's credential. The agent reconnects unless it is closed."""
+        """Another worker serves with this one's credential, and the agent has closed."""
+        self.handle_rejected(message)
 
     def handle_job_removed(self, job: Job) -> None:
         pass

@@ -60,6 +60,8 @@ class LinkListener(Protocol):
 
     def handle_rejected(self, message: str) -> None: ...
 
+    def handle_duplicate(self, message: str) -> None: ...
+
 
 class _Channel:
     """One connection, from the dial on."""
@@ -198,7 +200,9 @@ class RouterLink:
             self._candidate.connection.send(encode_frame(self._listener.build_hello(self._connection_number)))
 
     def handle_frame(self, channel: _Channel, frame: RouterFrame) -> None:
-        if isinstance(frame, Rejected):
+        if isinstance(frame, Rejected) and frame.is_duplicate:
+            self._listener.handle_duplicate(frame.message)
+        elif isinstance(frame, Rejected):
             self._listener.handle_frame(frame)
             self.handle_failure(channel, frame.message, frame.is_permanent)
         elif channel is self._current:

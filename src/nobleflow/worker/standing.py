@@ -32,6 +32,17 @@ _QUARANTINE_EXPLANATIONS = {
     "failed": "it failed answers that other workers could write. Check its output for errors of llama-server.",
     DUPLICATE_CAUSE: "two workers used its credential. Stop one of them, or give each its own credential.",
 }
+_AUDIT_RESTRICTIONS = {
+    "suspended": (
+        "Suspended: an answer failed an audit, so the worker gets no answers for a time. Leave it running, because it "
+        "then reconnects. Check that it runs the model's own file, without options that change the output, on a "
+        "stable GPU. Another failure takes back the withheld pay."
+    ),
+    "convicted": (
+        "Convicted: answers failed audits repeatedly, so their pay was taken back and the worker gets no answers. "
+        "If that is a mistake, ask the operator for a pardon."
+    ),
+}
 
 
 def explain_unpaid_answer(cause: str | None) -> str:
@@ -41,6 +52,13 @@ def explain_unpaid_answer(cause: str | None) -> str:
 def list_restrictions(status: WorkerStatus) -> dict[str, str]:
     """Return a message for each kind of restriction that the worker has, or has recently had."""
     messages = {}
+    if status.audit_state in _AUDIT_RESTRICTIONS:
+        messages["audit"] = _AUDIT_RESTRICTIONS[status.audit_state]
+    if status.withheld:
+        remedy = "Later audits release them, or else a week without answers. You need do nothing."
+        messages["withheld"] = f"Withheld: {status.withheld:,} credits cannot be paid out yet. " + (
+            "The outcome of the audits decides." if "audit" in messages else remedy
+        )
     if quarantine := status.quarantine:
         cause = quarantine.last_cause
         explanation = _QUARANTINE_EXPLANATIONS.get(cause, f"its output broke the protocol's rules. {_SERVER_ADVICE}")
@@ -68,6 +86,7 @@ def describe_standing(status: WorkerStatus) -> list[str]:
         f"Worker {status.worker_id} is {state}.",
         f"Credits: {status.earnings:,} earned, {status.paid_out:,} paid out, {status.clawed_back:,} clawed back, "
         f"{status.balance:,} owed to you.",
+        *([f"Audit state: {status.audit_state}."] if status.audit_state else []),
         f"Unpaid answers: {sum(unpaid_counts.values()):,}.",
         *(f"  {count:,} ({cause}): {explain_unpaid_answer(cause)}" for cause, count in unpaid_counts.items()),
         *(list_restrictions(status).values() or ["The worker has no restriction."]),

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from nobleflow.protocol.worker import ClaimResult, ClaimStatus, Earnings, ServedModel, Welcome
+from nobleflow.protocol.worker import ClaimResult, ClaimStatus, Earnings, Rejected, ServedModel, Welcome
 from nobleflow.worker.interface import WorkerObserver
 from nobleflow.worker.job import Job
 from nobleflow.worker.standing import explain_unpaid_answer, list_restrictions
@@ -236,6 +236,7 @@ class StatusObserver(WorkerObserver):
         self.renewed_credential: str | None = None
         self._print_event = print_event
         self._is_outage_reported = False
+        self._refusal_messages: set[str] = set()
         self._connection: Connected
         self._earnings: LifetimeEarnings | None = None
         self._restrictions: dict[str, str] = {}
@@ -243,6 +244,7 @@ class StatusObserver(WorkerObserver):
     def handle_connected(self, url: str, welcome: Welcome) -> None:
         self._connection = Connected(welcome.worker_id, welcome.router_id, url)
         self.served_models = []
+        self._refusal_messages.clear()
         self.handle_recovered()
 
     def handle_recovered(self) -> None:
@@ -254,7 +256,11 @@ class StatusObserver(WorkerObserver):
             self._is_outage_reported = True
             self._print_event(Disconnected(reason))
 
-    def handle_served_models(self, models: list[ServedModel]) -> None:
+    def handle_refusal(self, refusal: Rejected) -> None:
+        if not refusal.is_permanent and refusal.message not in self._refusal_messages:
+            self._refusal_messages.add(refusal.message)
+            self._is_outage_reported = False  # An earlier failure must not hide this cause, such as a suspension.
+        models = refusal.served_models
         earlier_models = [model for model in self.served_models if model not in models]
         self.served_models = [*models, *earlier_models] if models else []
 

@@ -11,11 +11,12 @@ from aiohttp.test_utils import TestServer
 from nobleflow.cli.worker_access import find_credential_file
 from nobleflow.protocol.invitations import JOIN_SECRET_HEADER
 from nobleflow.protocol.standing import QuarantineStatus, WorkerStatus
-from nobleflow.protocol.worker import WORKER_PATH
+from nobleflow.protocol.worker import WORKER_PATH, Rejected
 from nobleflow.scheduling.messages import Condition
 from nobleflow.worker.enrollment import VolunteerClient
 from nobleflow.worker.interface import WorkerError
-from nobleflow.worker.standing import describe_standing, explain_unpaid_answer
+from nobleflow.worker.standing import describe_standing, explain_unpaid_answer, list_restrictions
+from nobleflow.worker.status import StatusObserver
 
 
 async def test_every_attempt_has_the_same_secret_until_the_credential_is_stored(tmp_path):
@@ -65,3 +66,22 @@ def test_standing_counts_the_handoffs_that_have_no_recorded_cause():
     assert list(status.count_unpaid_answers().items()) == [("interrupted", 4), ("unknown", 3), ("silent", 2)]
     lines = describe_standing(status)
     assert "Unpaid answers: 9." in lines and lines[-1].startswith("Quarantine 3 (false_stop) lasts another 7.5 s: ")
+
+
+@pytest.mark.parametrize(
+    ("audit_state", "kinds"),
+    [("probation", ["withheld"]), ("suspended", ["audit", "withheld"]), ("convicted", ["audit", "withheld"])],
+)
+def test_withheld_pay_is_promised_only_to_a_worker_without_a_failed_audit(audit_state, kinds):
+    restrictions = list_restrictions(WorkerStatus("a", balance=90, withheld=70, audit_state=audit_state))
+    assert list(restrictions) == kinds and "70 credits" in restrictions["withheld"]
+    assert ("release them" in restrictions["withheld"]) == (audit_state == "probation")
+
+
+def test_suspension_is_printed_once_also_after_another_failure():
+    observer = StatusObserver((events := []).append)
+    observer.handle_disconnected("connection refused")
+    for _ in range(2):
+        observer.handle_refusal(Rejected("suspended", is_permanent=False))
+        observer.handle_disconnected("suspended")
+    assert [event.reason for event in events] == ["connection refused", "suspended"]

@@ -150,7 +150,7 @@ class WorkerRegistry:
         if not self.accepts_workers:
             return Rejected(f"router_id={self._info.router_id} is draining or has no quorum", is_permanent=False)
         if previous_session := self.sessions.get(worker_id):
-            if previous_session.is_other_live_worker(hello):
+            if previous_session.is_other_live_worker(hello, self._context.clock.monotonic()):
                 return Rejected(describe_duplicate(worker_id), is_permanent=False)
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
         now = self._context.clock.monotonic()

@@ -55,6 +55,8 @@ _TLS_RECORD_BYTES = 16 << 10
 """A worker notices a long `Prepare` once this much has arrived, and then reports."""
 _SLOW_DOWNLINK_BYTES_PER_SECOND = 250_000
 _MAX_REPORT_DELAY_SECONDS = 10.0
+_LIVE_WORKER_SECONDS = 5.0
+"""Longer than a gap in a worker's reports, and shorter than a reboot, which leaves its connection open."""
 
 
 class ProtocolError(Exception):
@@ -106,10 +108,11 @@ class WorkerSession:
 
     # Workers that share a credential. See journal/shared-credentials.md.
 
-    def is_other_live_worker(self, hello: Hello) -> bool:
+    def is_other_live_worker(self, hello: Hello, now: float) -> bool:
         """If so, `hello` must not replace this session, or the two workers would take turns and lose their jobs."""
         instance_ids = self.worker.instance_id, hello.instance_id
-        return all(instance_ids) and instance_ids[0] != instance_ids[1] and not self.worker.is_silent
+        is_live = now - self.worker.row.heard_at < _LIVE_WORKER_SECONDS
+        return is_live and all(instance_ids) and instance_ids[0] != instance_ids[1]
 
     def get_active_time(self) -> float:
         """Return a time after which the worker has used this connection. It may report without echoing any ping."""
