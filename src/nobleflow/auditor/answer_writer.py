@@ -79,14 +79,19 @@ class AnswerWriter:
 
 
 @asynccontextmanager
-async def open_answer_writer(client: LlamaClient, model: ModelConfig | None) -> AsyncIterator[AnswerWriter]:
-    """With `model`, raise WorkerError unless the routers would admit a worker of that server."""
+async def open_answer_writer(
+    client: LlamaClient, model: ModelConfig | None, model_file: Path | None = None
+) -> AsyncIterator[AnswerWriter]:
+    """With `model`, raise WorkerError unless the routers would admit a worker of that server.
+
+    `model_file` stands in for the file of a server on another machine.
+    """
     with tempfile.TemporaryDirectory() as directory:
         back_end = LlamaBackEnd(
             client,
             model.name if model else "",
             WeightsVerifier(client.url, Path(directory), is_trusted=True),
-            model_file=None,
+            model_file=model_file,
             slot_count=None,
             cache_byte_count=0,
             print_event=lambda event: None,

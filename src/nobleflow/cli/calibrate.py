@@ -67,7 +67,10 @@ def calibrate_limits(
             if file:
                 file.write(msgspec.json.encode(answer) + b"\n")
 
-        async with aclosing(LlamaClient(url, api_key)) as client, open_answer_writer(client, entry) as writer:
+        async with (
+            aclosing(LlamaClient(url, api_key)) as client,
+            open_answer_writer(client, entry, model_file) as writer,
+        ):
             await writer.write_answers(draw_requests(), keep_answer)
 
     async def measure_margins() -> list[list[float]]:
@@ -124,4 +127,4 @@ def _print_limits(calibration: Calibration) -> None:
     statistics = msgspec.structs.asdict(calibration)
     limits = msgspec.structs.asdict(statistics.pop("limits"))
     print(*(f"# {name}: {value}" for name, value in statistics.items()), sep="\n")
-    print("[models.audit.limits]", *(f"{name} = {value}" for name, value in limits.items()), sep="\n")
+    print(*(f"audit.limits.{name} = {value}" for name, value in limits.items()), sep="\n")

@@ -157,5 +157,7 @@ async def test_calibrate_prints_limits_that_an_entry_accepts(
     answers_file.write_bytes(answers_file.read_bytes() + (msgspec.json.encode(answer) + b"\n") * 20)
     output = (await run_command(*command)).stdout
     assert "# answer_count: 24\n" in output
-    [entry] = msgspec.convert(tomllib.loads(config_file.read_text() + output)["models"], list[ModelConfig])
+    [entry] = msgspec.convert(
+        tomllib.loads(config_file.read_text() + "audit.sample_ratio = 0.1\n" + output)["models"], list[ModelConfig]
+    )
     assert entry.audit.limits == MIN_LIMITS
