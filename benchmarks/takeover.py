@@ -92,6 +92,8 @@ def main():
     parser.add_argument("--routers", type=int, default=48)
     parser.add_argument("--streams", type=int, default=1000)
     parser.add_argument("--utilization", type=float, default=0.6, help="of every process, before the kill")
+    parser.add_argument("--first-slowdown", type=float, default=1.0, help="of the first follower's CPU")
+    parser.add_argument("--hide-busy-ratios", action="store_true", help="so that the first follower takes over")
     parser.add_argument("--sealed-share", type=float, default=0.0, help="of the streams, in the previous segment")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
@@ -102,8 +104,11 @@ def main():
     router_core.rebalance_workers = lambda *_: None
     cluster, clients = start_load(options)
     survivors = [router.processes[0] for router in cluster.routers[1:]]
+    first_id = cluster.routers[0].processes[0].core._allocator._followers[0].process_id
     for process in survivors:
-        process.machine.slowdown = 1
+        process.machine.slowdown = options.first_slowdown if process.info.process_id == first_id else 1
+        if not options.hide_busy_ratios:
+            process._membership.balancer.busy_ratio = options.utilization * process.machine.slowdown
         charge_background_load(process, options.utilization)
     charge_stream_checks(survivors)
     for client in clients:

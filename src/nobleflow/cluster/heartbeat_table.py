@@ -15,7 +15,8 @@ from nobleflow.protocol.identifiers import ProcessId
 _INTEGER, _FLOAT = np.dtype("<i8"), np.dtype("<f4")
 _PROCESS_KEY = ""
 _IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT, _IS_DRAINING = range(5)
-_BUSY_RATIO, _MEAN_SHED_SHARE, _MEAN_READER_COUNT, _HAS_SLOW_DISK = range(5, _PROCESS_COLUMN_COUNT := 9)
+_BUSY_RATIO, _MEAN_SHED_SHARE, _MEAN_READER_COUNT, _HAS_SLOW_DISK = range(5, 9)
+_SECRETS_DIGEST, _PROCESS_COLUMN_COUNT = 9, 10
 _POOL_FIELDS = fields(PoolLoad)
 """They follow a first column that is 1 if the process has the pool, even an empty one."""
 _SLOT_COLUMNS = [1 + PoolLoad.__struct_fields__.index(name) for name in ("free_slot_count", "preemptible_slot_count")]
@@ -33,6 +34,8 @@ class HeartbeatTable:
     """Rows are sorted by process id. The row of this process is never alive, so every query is about the others."""
 
     def __init__(self, info: ProcessInfo, version: int) -> None:
+        self.own_secrets_digest = 0
+        """It has at most 24 bits, which a column holds exactly."""
         self._own_id = info.process_id
         self._rows = {info.process_id: 0}
         self._process_ids = np.array([info.process_id], _INTEGER)
@@ -44,6 +47,8 @@ class HeartbeatTable:
         """When the link to each was last reset."""
         self._is_alive: NDArray[np.bool_] = np.zeros(1, bool)
         self._loads: dict[str, NDArray[np.float32]] = {_PROCESS_KEY: np.zeros((1, _PROCESS_COLUMN_COUNT), _FLOAT)}
+        self._pool_sums: dict[str, PoolLoad] = {}
+        """Until another process's row changes."""
 
     # Rows.
 
@@ -66,6 +71,7 @@ class HeartbeatTable:
             resized[new_rows] = array[old_rows]
             return resized
 
+        self._pool_sums.clear()
         self._process_ids = new_ids
         self._rows = dict(zip(new_ids.tolist(), range(len(new_ids)), strict=True))
         self._boot_ids, self._versions = resize_array(self._boot_ids), resize_array(self._versions)
@@ -83,6 +89,7 @@ class HeartbeatTable:
         values[_PROCESS_KEY] = (
             *(False, load.is_serving, load.accepts_segments, load.stream_count, load.is_draining),
             *(load.busy_ratio, load.mean_shed_share, load.mean_reader_count, load.has_slow_disk),
+            self.own_secrets_digest,
         )
         self._add_models(values)
         for key, matrix in self._loads.items():
@@ -93,6 +100,7 @@ class HeartbeatTable:
 
     def set_alive(self, process_ids: list[ProcessId], is_alive: bool) -> None:
         self._is_alive[[self._rows[process_id] for process_id in process_ids]] = is_alive
+        self._pool_sums.clear()
 
     def record_reset(self, process_id: ProcessId, now: float) -> None:
         """Heartbeats that it produced before `now` may still be on their way, and prove nothing."""
@@ -106,6 +114,7 @@ class HeartbeatTable:
         for matrix in self._loads.values():
             matrix[row] = 0
         self._loads[_PROCESS_KEY][row, _IS_RETIRED] = True
+        self._pool_sums.clear()
 
     def merge_heartbeats(
         self, heartbeats: Heartbeats, now: float, timeout_seconds: float
@@ -123,11 +132,15 @@ class HeartbeatTable:
         self._versions[rows] = versions[sources]
         self._times[rows] = times = now - ages[sources]
         self._add_models(heartbeats.loads)
+        self._pool_sums.clear()
         for key, matrix in self._loads.items():
             received = _read_matrix(heartbeats.loads.get(key, b""), len(process_ids), matrix.shape[1])
             matrix[rows] = received.take(sources, axis=0)
+        is_alive = self._is_alive[rows]
+        if not len(unknown) and np.count_nonzero(is_alive) == len(rows):
+            return [], []
         is_recent = times > self._reset_times[rows].clip(now - timeout_seconds)
-        revived_ids = self._process_ids[rows[is_recent & ~self._is_alive[rows]]].tolist()
+        revived_ids = self._process_ids[rows[is_recent & ~is_alive]].tolist()
         return (
             [process_id for process_id in revived_ids if process_id != self._own_id],
             list(map(UnknownBoot, process_ids[unknown].tolist(), versions[unknown].tolist(), ages[unknown].tolist())),
@@ -159,6 +172,9 @@ class HeartbeatTable:
     def get_heartbeat_time(self, process_id: ProcessId) -> float:
         return self._times.item(self._rows[process_id])
 
+    def get_secrets_digest(self, process_id: ProcessId) -> int:
+        return int(self._loads[_PROCESS_KEY].item(self._rows[process_id], _SECRETS_DIGEST))
+
     def build_load(self, process_id: ProcessId) -> ProcessLoad:
         row = self._rows[process_id]
         values = {key: matrix[row].tolist() for key, matrix in self._loads.items()}
@@ -180,7 +196,10 @@ class HeartbeatTable:
         matrix = self._loads.get(model)
         if matrix is None:
             return _build_pool_load([0] * len(_POOL_FIELDS))
-        return _build_pool_load(np.einsum("i,ij", self._is_alive.astype(_FLOAT), matrix)[1:].tolist())
+        if model not in self._pool_sums:
+            sums = np.einsum("i,ij", self._is_alive.astype(_FLOAT), matrix)
+            self._pool_sums[model] = _build_pool_load(sums[1:].tolist())
+        return self._pool_sums[model]
 
     def list_ids_with_slots(self, model: str) -> list[ProcessId]:
         matrix = self._loads.get(model)

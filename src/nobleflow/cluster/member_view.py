@@ -97,6 +97,13 @@ class MemberView:
     def publish_load(self, load: ProcessLoad) -> None:
         self._own_load = load
 
+    def publish_secrets_digest(self, digest: int) -> None:
+        self._table.own_secrets_digest = digest
+
+    def get_secrets_digest(self, process_id: ProcessId) -> int:
+        """Return 0 if that member, or one that has forwarded its heartbeat, is of an earlier release."""
+        return self._table.get_secrets_digest(process_id)
+
     def _get_topology(self) -> Topology[Member]:
         if self._topology is None:
             self._topology = build_topology(self._info, self._members)

@@ -38,6 +38,10 @@ class Outbox:
         """Multiplies every wait for a peer's answer, and the time until a message is repeated."""
         return self._congestion.timeout_factor
 
+    @property
+    def has_messages(self) -> bool:
+        return bool(self._batches)
+
     def has_recent_delay(self, now: float) -> bool:
         return self._congestion.has_recent_delay(now)
 

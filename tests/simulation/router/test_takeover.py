@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from nobleflow.cluster.leader_hints import HINTED_ANSWER_SECONDS
 from nobleflow.cluster.lease import Takeover
@@ -90,6 +91,34 @@ def test_link_reset_starts_the_election_without_waiting_for_a_frame_or_a_tick(sc
 
 
 def test_first_follower_takes_over_all_streams(scenario):
+    scenario.leader.router.kill()
+    scenario.cluster.advance_time(0.1)
+
+    assert scenario.successor.core.get_load().stream_count == STREAM_COUNT
+
+
+@pytest.mark.parametrize(
+    ("first_ratio", "second_ratio", "expected_name"),
+    [(0.85, 0.6, "follower"), (0.7, 0.65, "successor"), (0.5, 0.1, "successor"), (0.6, 0.85, "successor")],
+)
+def test_follower_with_far_more_headroom_takes_over(scenario, first_ratio, second_ratio, expected_name):
+    scenario.successor._membership.balancer.busy_ratio, scenario.follower._membership.balancer.busy_ratio = (
+        first_ratio,
+        second_ratio,
+    )
+    scenario.leader.router.kill()
+    scenario.cluster.advance_time(0.1)
+
+    assert getattr(scenario, expected_name).core.get_load().stream_count == STREAM_COUNT
+
+
+def test_order_of_the_members_decides_against_a_follower_of_an_earlier_release(scenario, monkeypatch):
+    def send_messages(process, process_id, messages, send=RouterProcess.send_messages):
+        items = [replace(item, busy_ratio=None) if type(item) is VoteRequest else item for item in messages]
+        send(process, process_id, items)
+
+    monkeypatch.setattr(RouterProcess, "send_messages", send_messages)
+    scenario.successor._membership.balancer.busy_ratio = 0.9
     scenario.leader.router.kill()
     scenario.cluster.advance_time(0.1)
 

@@ -188,6 +188,14 @@ def test_only_free_slot_and_the_fleet_totals_reach_every_process() -> None:
         assert not membership.list_serving_peers("unknown")
 
 
+def test_largest_secrets_digest_reaches_every_process_exactly() -> None:
+    cluster = start_converged_cluster(12)
+    owner, *others = cluster.processes.values()
+    owner.membership.publish_secrets_digest((1 << 24) - 1)
+    cluster.advance_time(0.6)
+    assert {process.membership.get_secrets_digest(owner.info.process_id) for process in others} == {(1 << 24) - 1}
+
+
 def test_announcement_reaches_every_other_process_once() -> None:
     cluster = start_converged_cluster(16, 2)
     sender, *others = cluster.processes.values()

@@ -10,10 +10,20 @@ from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_
 from nobleflow.protocol.ledger import Revocations
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.protocol.secret_versions import compute_secret_versions
-from nobleflow.router.runtime.secrets_sync import SecretsSync
+from nobleflow.router.runtime.secrets_sync import COMPARISONS_PER_FULL_POLL, SecretsSync, compute_versions_digest
 
 BASE = generate_secrets()
 OLD, NEW, EDITED = "o" * 32, "g1-" + "n" * 32, "e" * 32
+
+
+class Network(SimpleNamespace):
+    """By default, no digest reaches another process."""
+
+    def publish_secrets_digest(self, digest):
+        self.own_digest = digest
+
+    def get_secrets_digest(self, process_id):
+        return 0
 
 
 async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, RevocationList]:
@@ -21,7 +31,7 @@ async def compare_files(own: Secrets, *peer_files: Secrets) -> tuple[Secrets, Re
         return [compute_secret_versions(peer_files[process_ids[0]])]
 
     infos = [SimpleNamespace(router_id=index, process_id=index) for index in range(len(peer_files))]
-    membership = SimpleNamespace(
+    membership = Network(
         list_peers=lambda: [SimpleNamespace(info=info, is_alive=True, is_retired=False) for info in infos]
     )
     revocations = RevocationList(secrets := copy(own))
@@ -80,7 +90,7 @@ async def test_departed_routers_do_not_vote_for_the_old_secret() -> None:
         ]
 
     revocations = RevocationList(secrets := copy(old_file))
-    network = SimpleNamespace(list_peers=list_peers, call_processes=call_processes)
+    network = Network(list_peers=list_peers, call_processes=call_processes)
     sync = SecretsSync(secrets, revocations, SimpleNamespace(router_id="own"), network, network, lambda _: None)
     await sync.compare_with_routers()
     files = dict.fromkeys(range(2), new_file)
@@ -98,7 +108,7 @@ async def test_one_wrong_file_retires_no_secret_while_the_third_router_is_down(i
         return [compute_secret_versions(files[process_ids[0]])]
 
     revocations = RevocationList(secrets := copy(files[0]))
-    network = SimpleNamespace(list_peers=lambda: peers, call_processes=call_processes)
+    network = Network(list_peers=lambda: peers, call_processes=call_processes)
     sync = SecretsSync(secrets, revocations, SimpleNamespace(router_id="own"), network, network, lambda _: None)
     await sync.compare_with_routers()
     correct_peer.is_alive = False
@@ -127,3 +137,24 @@ async def test_worker_of_a_retired_secret_earns_nothing_under_a_new_leader():
 
     # The leader has only the ASSIGN record, and no report from the worker's job.
     assert revocations.is_payee_revoked(assignment, is_secret_confirmed=False)
+
+
+async def test_router_is_asked_only_when_its_digest_changes_and_in_each_full_poll() -> None:
+    own_file = peer_file = replace(BASE, signing_secrets=[OLD, NEW])
+    peer = SimpleNamespace(info=SimpleNamespace(router_id=0, process_id=0), is_alive=True, is_retired=False)
+    calls = []
+
+    async def call_processes(process_ids, request):
+        calls.append(request)
+        return [compute_secret_versions(peer_file)]
+
+    network = Network(list_peers=lambda: [peer], call_processes=call_processes)
+    network.get_secrets_digest = lambda _: compute_versions_digest(compute_secret_versions(peer_file))
+    revocations = RevocationList(secrets := copy(own_file))
+    sync = SecretsSync(secrets, revocations, SimpleNamespace(router_id="own"), network, network, lambda _: None)
+    for _ in range(COMPARISONS_PER_FULL_POLL):
+        await sync.compare_with_routers()
+    assert len(calls) == 2 and network.own_digest == network.get_secrets_digest(0)
+    peer_file = replace(BASE, signing_secrets=[NEW])
+    await sync.compare_with_routers()
+    assert secrets.signing_secrets == [NEW]

@@ -37,6 +37,7 @@ class Context:
     request_flush: Callable[[], None]
     get_timeout_factor: Callable[[], float]
     """It multiplies every wait for a peer, while their messages are late."""
+    get_busy_ratio: Callable[[], float]
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = field(default_factory=dict)
     """The holders that a segment's id does not name. The catalog stores this."""
 

@@ -13,13 +13,17 @@ if TYPE_CHECKING:
 
 _SUSPECTED_TIMEOUT_SHARE = 0.4
 """Of the election timeout: two missed heartbeats. See journal/takeover-work.md."""
+_MIN_RANKED_BUSY_RATIO = 0.5
+"""Processes below it all have enough CPU time for a takeover."""
+_BUSY_RATIO_PER_INDEX = 0.08
+"""A later member must be less busy by this much, because the members' order spreads a router's segments."""
 
 
 class Election:
     """One member's part in the election of one term, and in the pre-vote for the next.
 
     Both followers notice the loss of a leader at about the same time, and both start a pre-vote at once. For one
-    election timeout, a fixed ranking decides which of them yields, so the vote neither splits nor waits for a
+    election timeout, a ranking decides which of them yields, so the vote neither splits nor waits for a
     random delay. After that, the usual randomized retries take over.
     """
 
@@ -29,6 +33,8 @@ class Election:
         self._clock = replica.context.clock
         self._timeout_seconds = replica.context.config.election_timeout_seconds
         self._votes: Votes | None = None
+        self._busy_ratio = 0.0
+        """As of the start of the ranking, so that both competitors compare the same values."""
         self.reset_timer()
 
     def reset_timer(self) -> None:
@@ -59,6 +65,7 @@ class Election:
             return
         if self._ranking_deadline is None:
             self._ranking_deadline = self._clock.now + replica.context.get_election_timeout()
+            self._busy_ratio = replica.context.get_busy_ratio()
         self._pre_votes = {}
         for peer_id in replica.peer_ids:
             self._request_vote(peer_id, is_pre_vote=True, follows_link_reset=follows_link_reset)
@@ -152,20 +159,21 @@ class Election:
         if position != own_position:
             return own_position > position
         is_competing = request.is_pre_vote and self._pre_votes is not None and self._is_ranking()
-        return is_competing and self._get_rank(self._replica.process_id) > self._get_rank(sender)
+        own_ratio, ratio = (0.0, 0.0) if request.busy_ratio is None else (self._busy_ratio, request.busy_ratio)
+        return is_competing and self._get_rank(self._replica.process_id, own_ratio) > self._get_rank(sender, ratio)
 
     def _is_ranking(self) -> bool:
         return self._ranking_deadline is not None and self._clock.now < self._ranking_deadline
 
-    def _get_rank(self, process_id: ProcessId) -> int:
+    def _get_rank(self, process_id: ProcessId, busy_ratio: float) -> tuple[float, int]:
         """The opener is first, which balances a restart of all routers. It orders the followers to spread its loss."""
-        return -self._replica.log.configuration.member_ids.index(process_id)
+        index = self._replica.log.configuration.member_ids.index(process_id)
+        return -max(busy_ratio, _MIN_RANKED_BUSY_RATIO) - _BUSY_RATIO_PER_INDEX * index, -index
 
     def _request_vote(self, peer_id: ProcessId, *, is_pre_vote: bool, follows_link_reset: bool = False) -> None:
         replica = self._replica
         position = replica.log.get_position()
-        request = VoteRequest(
-            *replica.get_envelope(), is_pre_vote, position.last_term, position.last_index, follows_link_reset
-        )
+        candidate = position.last_term, position.last_index, follows_link_reset, self._busy_ratio
+        request = VoteRequest(*replica.get_envelope(), is_pre_vote, *candidate)
         # The voters write the new term while the candidate does, because its own vote counts only afterwards.
         replica.context.send_message(peer_id, request)

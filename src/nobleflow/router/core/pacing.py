@@ -50,6 +50,10 @@ class FramePacer:
         self._next_send_times: dict[ProcessId, float] = {}
         self._tick_seconds = self._tick_started_at = self._token_interval_seconds = 0.0
 
+    @property
+    def has_due_batches(self) -> bool:
+        return bool(self._due_ids)
+
     def start_tick(self, tick_seconds: float, now: float) -> None:
         """With `tick_seconds` of 0, nothing waits."""
         self._tick_seconds, self._tick_started_at = tick_seconds, now

@@ -244,6 +244,7 @@ class RouterCore:
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
             get_timeout_factor=lambda: self._congestion.timeout_factor,
+            get_busy_ratio=lambda: membership.balancer.busy_ratio,
             list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
         )
         self._redundancy = RedundancyController(self.journal, info, membership)
@@ -288,17 +289,18 @@ class RouterCore:
     def receive_messages(self, sender_id: ProcessId, messages: Sequence[PeerMessage]) -> None:
         self._sessions.health.peer_heard_at = now = self._clock.monotonic()
         self._heard_peer_ids.add(sender_id)
-        if self._ticks.tick_seconds and not self._is_reply_scheduled:
-            self._is_reply_scheduled = True
-            self._host.call_later(0, self._send_replies)
+        shares_replies = self._ticks.tick_seconds > 0 or self._is_reply_scheduled
         self._dispatch_messages(sender_id, messages)
         if messages and type(tick_time := messages[-1]) is TickTime:
             self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now)
             self._ticks.record_frame(sender_id, tick_time, messages)
-        if self._is_reply_scheduled:
-            self._deliver_local_messages()
-        else:
+        if not shares_replies:
             self._send_messages()
+            return
+        self._deliver_local_messages()
+        if not self._is_reply_scheduled and (self._outbox.has_messages or self._pacer.has_due_batches):
+            self._is_reply_scheduled = True
+            self._host.call_later(0, self._send_replies)
 
     def _send_replies(self) -> None:
         """The frames of one pass of the event loop share their replies, so a saturated process sends fewer frames."""

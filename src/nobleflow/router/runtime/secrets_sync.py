@@ -3,13 +3,17 @@
 import asyncio
 import logging
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from copy import copy
+from functools import lru_cache
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
-from nobleflow.cluster.interface import MembershipView, ProcessInfo
+from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.member_view import MemberView
 from nobleflow.network.secrets_file import watch_secrets
 from nobleflow.protocol.credentials import Secrets, compute_secret_id, generate_secret
 from nobleflow.protocol.revocations import RevocationList
@@ -21,7 +25,9 @@ from nobleflow.protocol.secret_versions import (
 )
 from nobleflow.router.admin.peer_calls import GetSecretVersions, PeerCaller, select_nearest_routers
 
-COMPARISON_INTERVAL_SECONDS = 1.0
+COMPARISON_INTERVAL_SECONDS = 0.5
+COMPARISONS_PER_FULL_POLL = 60
+"""The others ask only the routers whose digest in the gossip has changed. It is short, so two files may share it."""
 STARTUP_INTERVAL_SECONDS = 0.02
 STARTUP_TIMEOUT_SECONDS = 1.0
 """For how long a process admits nobody while it has reached no other router, or only ones that are ahead."""
@@ -36,7 +42,7 @@ class SecretsSync:
         secrets: Secrets,
         revocations: RevocationList,
         info: ProcessInfo,
-        membership: MembershipView,
+        membership: MemberView,
         caller: PeerCaller,
         report_missing_secret: Callable[[bool], None],
     ) -> None:
@@ -54,6 +60,8 @@ class SecretsSync:
         self._loaded_secret_ids: set[str] = set()
         self._unknown_secret = generate_secret()
         """Stands for a list of which this router has no entry. Nobody holds it."""
+        self._comparison_count = 0
+        membership.publish_secrets_digest(compute_versions_digest(self.file_versions))
         revocations.is_awaiting_secrets = True
         revocations.handle_retirement = self._apply_versions
         self._apply_versions()
@@ -79,7 +87,14 @@ class SecretsSync:
             del self._peer_versions[router_id]
         if obsolete_ids or self._required_vote_count != self._count_required_votes():
             self._apply_versions()
+        self._comparison_count += 1
+        if self._comparison_count % COMPARISONS_PER_FULL_POLL and not self._revocations.is_awaiting_secrets:
+            processes = [process for process in processes if self._may_have_changed(process)]
         await asyncio.gather(*map(self._fetch_versions, processes))
+
+    def _may_have_changed(self, peer: ProcessInfo) -> bool:
+        versions, digest = self._peer_versions.get(peer.router_id), self._membership.get_secrets_digest(peer.process_id)
+        return versions is None or compute_versions_digest(versions) != digest
 
     async def _fetch_versions(self, peer: ProcessInfo) -> None:
         (versions,) = await self._caller.call_processes([peer.process_id], GetSecretVersions())
@@ -93,6 +108,7 @@ class SecretsSync:
     def _handle_file_change(self) -> None:
         """The operator may be going back to an earlier file on every router, so the others are asked anew."""
         self.file_versions = compute_secret_versions(self._file_secrets)
+        self._membership.publish_secrets_digest(compute_versions_digest(self.file_versions))
         self._peer_versions.clear()
         self._apply_versions()
 
@@ -144,6 +160,12 @@ class SecretsSync:
         entries_by_id = {compute_secret_id(entry): entry for entry in entries}
         selected = [entries_by_id[secret_id] for secret_id in version.secret_ids if secret_id in entries_by_id]
         return selected or [self._unknown_secret] * bool(version.secret_ids)
+
+
+@lru_cache(maxsize=16)
+def compute_versions_digest(versions: SecretVersions) -> int:
+    """Return a positive number of 24 bits."""
+    return 1 + zlib.crc32(msgspec.msgpack.encode(versions)) % ((1 << 24) - 1)
 
 
 def _select_version(own: ListVersion, peer_versions: Sequence[ListVersion], required_vote_count: int) -> ListVersion:

@@ -73,7 +73,7 @@ class WarmStandby:
                 job.send_extend(now, decodes=False)
                 break
         if self.job:
-            self._check_job(self.job, now)
+            self.check_job(self.job, now)
 
     def hand_over(self, primary: JobProxy | None, now: float, *, decodes_early: bool) -> None:
         """Make the standby a candidate, unless a worker without its prefill would be earlier."""
@@ -101,7 +101,7 @@ class WarmStandby:
         job, self.job, self._primary = self.job, None, None
         return job
 
-    def _check_job(self, job: JobProxy, now: float) -> None:
+    def check_job(self, job: JobProxy, now: float) -> None:
         may_recover = job.condition in ("silent", "overdue") and now < job.condition_since + _SUSPICION_TIMEOUT_SECONDS
         if (job.condition != "healthy" and not may_recover) or (not job.is_accepted and now > job.deadline):
             if job.refusal == "harmful":

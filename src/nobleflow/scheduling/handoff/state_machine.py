@@ -217,6 +217,20 @@ class Handoff:
 
     # Events from registries and from the search.
 
+    def apply_standby_progress(self, registry_id: ProcessId, report: JobReport, now: float) -> bool:
+        """Apply `report` and return True if it is from a healthy warm standby, which needs no `advance`.
+
+        Those are most reports while the fleet loses workers. The first one has started the periodic checks.
+        """
+        job = self.standby.job
+        if not (job and self.has_timeouts and (job.registry_id, job.worker_id) == (registry_id, report.worker_id)):
+            return False
+        if report.epoch or report.refusal or report.condition != "healthy":
+            return False
+        self._apply_candidate_report(job, registry_id, report, now)
+        self.standby.check_job(job, now)
+        return True
+
     def receive_report(self, registry_id: ProcessId, report: JobReport, now: float) -> None:
         if (
             report.refusal == "invalid_request"

@@ -646,8 +646,9 @@ class StreamLeader:
             entry = report.worker_id, report.epoch or self.state.epoch + 1, report.secret_id
             if entry not in self._reported_secrets:
                 self._reported_secrets += (entry,)
-        self._handoff.receive_report(registry_id, report, now)
-        self.advance_handoff(now)
+        if not self._handoff.apply_standby_progress(registry_id, report, now):
+            self._handoff.receive_report(registry_id, report, now)
+            self.advance_handoff(now)
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         if self._handoff.has_job_at(process_id):
