@@ -144,7 +144,7 @@ class WriterTable(Generic[Owner]):
     def count_empty_tokens(self, writer: WriterRow, token_ids: Words) -> int:
         """`token_ids` must be in the writer's vocabulary."""
         boundaries = self._vocabularies.boundaries[writer.first_entry :]
-        return int(np.count_nonzero(boundaries[token_ids] == boundaries[token_ids + 1]))
+        return int(np.count_nonzero(boundaries.take(token_ids) == boundaries[1:].take(token_ids)))
 
     def set_stop_strings(self, writer: WriterRow, strings: Sequence[str], text: str, token_ids: Words) -> bool:
         """The answer so far is `text` and then `token_ids`. Return whether it already holds one of the strings."""

@@ -7,6 +7,7 @@ import pytest
 
 from nobleflow.protocol.worker import Assign, Move, Prepare
 from nobleflow.router.core.config import CoreConfig
+from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.trust import history
 from tests.simulation.cluster.behaviors import FakePrefill
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -178,6 +179,23 @@ def test_long_context_has_a_standby_before_its_first_token_on_a_calm_day(warm_st
     cluster.advance_time(0.24)
 
     assert len(list_standbys(cluster)) == expected_standby_count
+
+
+@pytest.mark.usefixtures("single_pool")
+@pytest.mark.parametrize(("is_losing_workers", "expected_standby_count"), [(True, 0), (False, 1)])
+def test_large_takeover_in_a_storm_postpones_its_standbys(monkeypatch, is_losing_workers, expected_standby_count):
+    monkeypatch.setattr("nobleflow.streams.segments.table._TAKEOVER_SECONDS_PER_STREAM", 1.5)
+    monkeypatch.setattr(PoolDirectory, "is_losing_workers", lambda *_: is_losing_workers)
+    cluster = create_cluster(4)
+    client, _ = start_stream(cluster)
+    token_count = len(client.token_ids)
+    cluster.lose_router(cluster.routers[0])
+    cluster.run_until(lambda: len(client.token_ids) > token_count + 20)
+    assert len(list_standbys(cluster)) == expected_standby_count
+
+    cluster.advance_time(2.5)
+
+    assert len(list_standbys(cluster)) == 1
 
 
 def test_context_that_grows_long_gets_a_standby_on_a_calm_day():

@@ -51,6 +51,14 @@ class WarmStandby:
             if min_token_count and min_token_count <= self.count_unprotected_tokens(pool_key, now):
                 self.acquire_slot(now)
 
+    def postpone_start(self, start_at: float) -> None:
+        """While the fleet loses workers, so many streams qualify that their searches would delay a large takeover."""
+        if (
+            self._context.directory.is_losing_workers(self._candidates.pool_key)
+            and not self._stream.request.is_priority
+        ):
+            self._retry_at = start_at
+
     def acquire_slot(self, now: float) -> None:
         primary = self._primary
         assert primary is not None

@@ -226,6 +226,7 @@ class Segment:
         self.is_leading, context = True, self._table.context
         self._delay_cause = StallCause.LEADER_CHANGE
         busy_seconds = _predict_busy_seconds(len(self.streams))
+        busy_until = context.clock.monotonic() + busy_seconds
         first_check_at = context.clock.monotonic() + min(busy_seconds, MAX_UNCHECKED_TAKEOVER_SECONDS)
         for index, stream in self.streams.items():
             if stream.info is None:
@@ -233,6 +234,7 @@ class Segment:
             else:
                 leader = StreamLeader(context, self, stream, stream.info.max_tokens, stream.reserved_token_count)
                 leader.first_check_at = first_check_at
+                leader.standby.postpone_start(busy_until)
                 leader.resume_stream(context.clock.monotonic())
         for intent in self.intents.values():
             self.withdraw_intent(intent)
