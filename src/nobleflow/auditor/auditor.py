@@ -1,12 +1,14 @@
 """Takes samples from the ledger, reads their streams from the routers, and stores the verdicts in the ledger.
 
-It keeps nothing between two rounds, and a prompt only in memory while it scores it.
+It stores nothing, and holds a prompt in memory only until it has scored that answer.
 """
 
 import asyncio
 import logging
+import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
 
 import msgspec
 import numpy as np
@@ -27,6 +29,9 @@ POLL_INTERVAL_SECONDS = 1.0
 ROUND_SECONDS = 5.0
 """After this the auditor lists its work again, so that a suspended or new worker does not wait behind the others."""
 ROUND_WORKER_COUNT = 500
+SLOW_SCORING_SECONDS = 0.25
+TASK_COUNT, SLOW_SCORER_TASK_COUNT = 16, 2
+"""The workers that are audited at once. A sample waits 50 ms for routers and the ledger, and then for the scorer."""
 LEDGER_TIMEOUT_SECONDS = 15.0
 RETRY_SECONDS = 5.0
 SCORING_TIMEOUT_SECONDS = 1800.0
@@ -63,6 +68,8 @@ class Auditor:
         self._retry_times: dict[str, float] = {}
         """By receipt, for the samples whose last attempt failed."""
         self._scorer_failure_counts: Counter[str] = Counter()
+        self._scorer_lock = asyncio.Lock()
+        self._last_scoring_seconds = 0.0
 
     async def run(self) -> None:
         """Run until cancelled, or raise ScorerFailedError."""
@@ -82,17 +89,32 @@ class Auditor:
         self._metrics.set_backlog(page.backlog)
         if not page.audits:
             return False
-        models, now = await self._routers.fetch_models(), asyncio.get_running_loop().time()
-        self._retry_times = {receipt: time for receipt, time in self._retry_times.items() if time > now}
-        for audit in page.audits:
-            await self._audit_worker(audit, models)
-            if asyncio.get_running_loop().time() > now + ROUND_SECONDS:
-                return True
-        return False
+        models, now = await self._routers.fetch_models(), time.monotonic()
+        self._retry_times = {receipt: due_at for receipt, due_at in self._retry_times.items() if due_at > now}
+        audits, deadline = iter(page.audits), now + ROUND_SECONDS
 
-    async def _audit_worker(self, audit: WorkerAudit, models: Mapping[str, ModelConfig]) -> None:
+        async def audit_workers() -> None:
+            while time.monotonic() < deadline and (audit := next(audits, None)):
+                try:
+                    await self._audit_worker(audit, models, deadline)
+                except LedgerError as error:  # A damaged row must not stop the audits of the other workers.
+                    self._metrics.errors.inc()
+                    logger.error("ledger refused an operation", extra={"reason": error.message})
+
+        is_scoring_slow = self._last_scoring_seconds > SLOW_SCORING_SECONDS
+        try:
+            async with asyncio.TaskGroup() as group:
+                for _ in range(SLOW_SCORER_TASK_COUNT if is_scoring_slow else TASK_COUNT):
+                    group.create_task(audit_workers())
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        return time.monotonic() >= deadline
+
+    async def _audit_worker(self, audit: WorkerAudit, models: Mapping[str, ModelConfig], deadline: float) -> None:
         for sample in audit.samples:
-            if not audit.is_convicted and sample.model in self._scorers and sample.receipt not in self._retry_times:
+            if audit.is_convicted or time.monotonic() >= deadline:
+                break
+            if sample.model in self._scorers and sample.receipt not in self._retry_times:
                 model = models.get(sample.model)
                 if verdict := await self._find_verdict(audit, sample, (model and model.audit) or ModelAudit()):
                     audit = await self._record_verdict(audit, verdict)
@@ -123,9 +145,8 @@ class Auditor:
             if summary := await self._routers.fetch_stream(sample.receipt):
                 if not (summary.is_settled or summary.is_settlement_refused) and not self._is_too_old(sample):
                     return None
-                with self._metrics.scoring_seconds.time():
-                    async with asyncio.timeout(SCORING_TIMEOUT_SECONDS):
-                        outcome, pool = await self._judge_stream(audit, sample, summary, settings.limits)
+                async with self._use_scorer():
+                    outcome, pool = await self._judge_stream(audit, sample, summary, settings.limits)
                 self._scorer_failure_counts.pop(sample.model, None)
         except UnscorableAnswerError as error:
             logger.info("sample cannot be scored", extra={**fields, "reason": str(error)})
@@ -135,11 +156,19 @@ class Auditor:
             if not isinstance(error, RoutersUnavailableError):
                 self._count_scorer_failure(sample.model, error)
             if not self._is_too_old(sample):
-                self._retry_times[sample.receipt] = asyncio.get_running_loop().time() + RETRY_SECONDS
+                self._retry_times[sample.receipt] = time.monotonic() + RETRY_SECONDS
                 return None
         if outcome == "failed" and not (sample.is_enforced and settings.limits):
             outcome = "reported"
         return RecordVerdict(audit.worker_id, sample.receipt, outcome, pool, settings.suspension_seconds)
+
+    @asynccontextmanager
+    async def _use_scorer(self) -> AsyncIterator[None]:
+        async with self._scorer_lock, asyncio.timeout(SCORING_TIMEOUT_SECONDS):
+            started_at = time.monotonic()
+            yield
+            self._last_scoring_seconds = time.monotonic() - started_at
+            self._metrics.scoring_seconds.observe(self._last_scoring_seconds)
 
     def _count_scorer_failure(self, model: str, error: Exception) -> None:
         self._scorer_failure_counts[model] += 1

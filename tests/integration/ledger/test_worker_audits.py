@@ -1,5 +1,6 @@
 """The auditor against a real ledger service, with routers that serve prepared streams."""
 
+import asyncio
 import itertools
 import time
 from array import array
@@ -50,6 +51,7 @@ class Fleet:
         monkeypatch.setattr(ledger, "get_receipt_time", self.get_time)
         monkeypatch.setattr(transactions, "time", SimpleNamespace(time=self.get_time))
         monkeypatch.setattr("nobleflow.ledger.log.audit_backlog.time", SimpleNamespace(time=self.get_time))
+        monkeypatch.setattr(auditor_module, "ROUND_SECONDS", 3600)
         monkeypatch.setattr("nobleflow.ledger.client.FLUSH_INTERVAL_SECONDS", 0.0)
 
     def get_time(self):
@@ -247,6 +249,31 @@ async def test_uncalibrated_model_only_reports(fleet, caplog):
     account, audit = await fleet.get_account("liar"), await fleet.get_audit("liar")
     assert (account.balance, account.withheld, audit.suspension_count, audit.samples) == (30, 0, 0, [])
     assert await fleet.list_refunds(streams) == [0] * 3
+
+
+async def test_streams_of_several_workers_are_read_at_once_and_scored_one_at_a_time(fleet, monkeypatch):
+    worker_ids, fetch_stream, calls = ["a", "b", "c"], fleet.fetch_stream, []
+    barrier = asyncio.Barrier(len(worker_ids))
+
+    async def fetch_together(receipt):
+        await barrier.wait()
+        return await fetch_stream(receipt)
+
+    class YieldingScorer(SimulatedScorer):
+        async def score_answer(self, answer):
+            calls.append("start")
+            await asyncio.sleep(0)
+            calls.append("end")
+            return await super().score_answer(answer)
+
+    monkeypatch.setattr(fleet, "fetch_stream", fetch_together)
+    for worker_id in worker_ids:
+        await fleet.answer(worker_id)
+
+    await fleet.create_auditor(scorer=YieldingScorer(MODEL)).run_round()
+
+    assert calls == ["start", "end"] * 3
+    assert [(await fleet.get_audit(worker_id)).pass_count for worker_id in worker_ids] == [1] * 3
 
 
 class BrokenScorer:
