@@ -27,13 +27,11 @@ from nobleflow.cli.common import (
 from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.ledger.client import LEDGER_SERVICE
-from nobleflow.ledger.log.storage import LogStorage
-from nobleflow.ledger.service.retention import DEFAULT_RETENTION_DAYS, RetentionPolicy
-from nobleflow.ledger.service.server import serve_ledger
 from nobleflow.ledger.service.writer_process import WriterProcess, start_writer_processes
 from nobleflow.ledger.storage.interface import TableStorage
 from nobleflow.ledger.storage.postgres import PostgresStorage
 from nobleflow.ledger.storage.sqlite import SqliteStorage
+from nobleflow.ledger.wallets.expiry_rules import DEFAULT_RETENTION_DAYS
 from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.addresses import format_address
 from nobleflow.network.certificates import CertificateInstaller, accept_initial_files, watch_certificates
@@ -90,6 +88,11 @@ def run_service(
     node_data_dir: Annotated[Path | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
+    # The other commands do not pay the half second for Numba.
+    from nobleflow.ledger.log.storage import LogStorage
+    from nobleflow.ledger.service.retention import RetentionPolicy
+    from nobleflow.ledger.service.server import serve_ledger
+
     storage: TableStorage
     if dsn and not data_dir:
         storage = PostgresStorage(dsn)

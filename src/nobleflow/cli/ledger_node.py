@@ -28,7 +28,7 @@ from nobleflow.cli.ledger import ExportDirOption, RetentionDaysOption, ledger_ap
 from nobleflow.ledger.node.binaries import MissingExecutableError, find_executable
 from nobleflow.ledger.node.config import PORT_COUNT, Member, NodeConfig, parse_members
 from nobleflow.ledger.node.recovery import NodeStatus, is_fully_replicated
-from nobleflow.ledger.service.retention import DEFAULT_RETENTION_DAYS
+from nobleflow.ledger.wallets.expiry_rules import DEFAULT_RETENTION_DAYS
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.logs import configure_logging

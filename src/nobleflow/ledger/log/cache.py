@@ -7,13 +7,15 @@ and each batch also stores the pages that have waited longest. So the log stays 
 import hashlib
 import time
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, compress, filterfalse
-from typing import NamedTuple
+from functools import partial
+from itertools import chain, filterfalse
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from nobleflow.ledger.log.items import Items, join_items, pack_items
 from nobleflow.ledger.log.layout import Locations
 from nobleflow.ledger.log.page_tree import (
     LOAD_PAGE_COUNT,
@@ -23,6 +25,7 @@ from nobleflow.ledger.log.page_tree import (
     decompress_payload,
     load_log_rows,
 )
+from nobleflow.ledger.log.row_store import RowStore
 from nobleflow.ledger.state import LogChanges, LogHead, LogKeys, LogRows, Steps
 from nobleflow.ledger.storage.interface import DamageRecord, StorageUnavailableError
 
@@ -37,21 +40,26 @@ SPARE_BATCH_COUNT = 1200
 MAX_CLEAN_ROWS = 1_500_000
 MAX_CLEAN_SECONDS = 60.0
 _PAGE_COST_ROWS = 4
+_NO_ITEMS = msgspec.Raw(msgspec.msgpack.encode([]))
 
 Rows = dict[bytes, bytes]
+_RowT = TypeVar("_RowT")
 
 
 class RowChanges(msgspec.Struct, array_like=True):
-    """The page name, the key and the value of each row."""
+    """The page name, the key and the value of each row. Each field is the data of `Items`."""
 
-    names: list[bytes] = []
-    keys: list[bytes] = []
-    values: list[bytes] = []
+    names: msgspec.Raw = _NO_ITEMS
+    keys: msgspec.Raw = _NO_ITEMS
+    values: msgspec.Raw = _NO_ITEMS
 
     def add_rows(self, locations: Locations, values: Iterable[bytes]) -> None:
-        self.names += locations.names
-        self.keys += locations.keys
-        self.values += values
+        if locations.names:
+            pairs = zip(self.list_columns(), map(pack_items, (*locations, values)), strict=True)
+            self.names, self.keys, self.values = (msgspec.Raw(join_items(*pair).data) for pair in pairs)
+
+    def list_columns(self) -> list[Items]:
+        return [Items(bytearray(column)) for column in (self.names, self.keys, self.values)]
 
 
 class Batch(msgspec.Struct, array_like=True):
@@ -113,8 +121,6 @@ class PageCache:
         self.discard_pages()
 
     def discard_pages(self) -> None:
-        from nobleflow.ledger.log.row_store import RowStore  # Only a service pays the half second for Numba.
-
         self.discard_count += 1
         self._rows = RowStore()
         self.head, self.tree = LogHead(), PageTree(self._damage)
@@ -148,13 +154,22 @@ class PageCache:
         return self._rows.encode_page(name)
 
     def read_values(self, locations: Locations) -> Steps[list[bytes | None]]:
+        return self._read_rows(locations, self._rows.read_values)
+
+    def read_rows(self, locations: Locations, decode: Callable[[bytes], list[_RowT]]) -> Steps[list[_RowT]]:
+        """`decode` gets all values as one MessagePack array, in which a missing row is nil."""
+        return self._read_rows(locations, lambda *columns: decode(self._rows.read_array(*columns, is_nested=True)))
+
+    def _read_rows(self, locations: Locations, read: Callable[..., list[_RowT]]) -> Steps[list[_RowT]]:
         try:
-            return self._rows.read_values(*locations) if locations.names else []
+            return read(*locations) if locations.names else []
         except KeyError:
             yield from self.load_pages(locations.names)
-            return self._rows.read_values(*locations)
+            return read(*locations)
 
     def load_pages(self, names: Iterable[bytes]) -> Steps[None]:
+        if isinstance(names, Items) and self._rows.has_pages(names):
+            return
         missing_names = sorted(set(names).difference(self.pages))
         for index in range(0, len(missing_names), LOAD_PAGE_COUNT):
             chunk = missing_names[index : index + LOAD_PAGE_COUNT]
@@ -232,7 +247,8 @@ class PageCache:
         """Return False if the batches do not continue the chain."""
         batches = [(LogHead(*row[:2]), *_read_batch(*row)) for row in rows.batches]
         changes = [item for _, batch, _ in batches for item in (batch.puts, batch.appends)]
-        yield from self.load_pages(chain.from_iterable(item.names for item in changes))
+        columns = (Items(bytearray(item.names)) for item in changes)
+        yield from self.load_pages(chain.from_iterable(filterfalse(self._rows.has_pages, columns)))
         for sequence, (head, batch, byte_count) in enumerate(batches, first_sequence):
             is_start = is_empty and sequence == first_sequence
             if head.sequence != sequence or not (is_start or batch.previous_digest == self.head.digest):
@@ -248,6 +264,7 @@ class PageCache:
         for name in batch.flushed_names:
             if page := self._dirty_pages.pop(name, None):
                 page.dirty_sequence = 0
+                self._rows.protect_page(name)
                 self._mark_clean(name)
         for name in batch.cleared_names:
             self._invalidate_undo_logs()
@@ -256,18 +273,17 @@ class PageCache:
         for undo_log in self.undo_logs:
             self._record_old_values(undo_log, batch.puts, sequence)
         for changes, is_append in (batch.puts, False), (batch.appends, True):
-            columns: Sequence[list[bytes]] = changes.names, changes.keys, changes.values
-            clean_names = dict.fromkeys(filterfalse(self._dirty_pages.__contains__, changes.names))
-            if later_names := {name for name in clean_names if not self._mark_dirty(name, sequence)}:
-                selectors = [name not in later_names for name in changes.names]
-                columns = [list(compress(column, selectors)) for column in columns]
-            self._rows.write_rows(*columns, is_append=is_append)
+            names, keys, values = changes.list_columns()
+            if names:
+                mark_dirty = partial(self._mark_dirty, sequence=sequence)
+                self._rows.write_rows(names, keys, values, is_append=is_append, accept_page=mark_dirty)
         self.head = head
         self.tree.first_listed_sequence = self.tree.first_listed_sequence or batch.first_listed_sequence
         self._log_bytes += byte_count + BATCH_COST_BYTES
 
     def _record_old_values(self, undo_log: UndoLog, puts: RowChanges, sequence: int) -> None:
-        for name, key, value in zip(puts.names, puts.keys, self._rows.read_values(puts.names, puts.keys), strict=True):
+        names, keys, _ = puts.list_columns()
+        for name, key, value in zip(names, keys, self._rows.read_values(names, keys), strict=True):
             if name.startswith(undo_log.prefixes):
                 undo_log.is_complete &= self.pages[name].stored_sequence < sequence
                 undo_log.values.setdefault(name, {}).setdefault(key, value)

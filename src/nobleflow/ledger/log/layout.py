@@ -5,15 +5,32 @@ A row is an array, so a field can be added at its end with a default. A new kind
 
 import hashlib
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
-from functools import lru_cache
-from operator import add, itemgetter
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 from zlib import crc32
 
 import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
 
-from nobleflow.ledger.state import CallGroup, KeyBinding, KeyName, ReceiptRecord, Wallet, get_partition_time
+from nobleflow.dataplane.kernels import Bytes
+from nobleflow.ledger.log.items import (
+    Items,
+    build_matrix,
+    compute_checksums,
+    pack_columns,
+    pack_encodings,
+    split_integers,
+)
+from nobleflow.ledger.state import (
+    PARTITION_SECONDS,
+    CallGroup,
+    KeyBinding,
+    KeyName,
+    ReceiptRecord,
+    Wallet,
+    get_partition_time,
+)
 from nobleflow.ledger.wallets.refund_rows import MAX_GROUP_ROWS
 from nobleflow.protocol.identifiers import SEGMENT_ID_BYTES, get_segment_time
 from nobleflow.protocol.keys import KeyAccount
@@ -25,6 +42,7 @@ AUDIT_PREFIX = b"d"
 
 RECEIPTS_PER_PAGE = 256
 FINGERPRINT_BYTES, KEY_ENTRY_BYTES, LIST_ENTRY_BYTES = 7, 16, 12
+_RECEIPT_BYTES, _HASH_BYTES = 35, 32
 _SEGMENT_PREFIX = slice(6)
 """The segment's time, and two random bytes. Segments that have them in common share their pages."""
 _INDEX_OFFSET = SEGMENT_ID_BYTES + 2
@@ -32,19 +50,6 @@ _INDEX_OFFSET = SEGMENT_ID_BYTES + 2
 _PAGE_INDEX, _STREAM_INDEX = slice(SEGMENT_ID_BYTES, _INDEX_OFFSET), slice(SEGMENT_ID_BYTES, _INDEX_OFFSET + 1)
 KEY_FINGERPRINT = slice(3, 3 + FINGERPRINT_BYTES)
 """Of a result of `hash_bindings`."""
-
-
-def _list_names(prefix: bytes, count: int) -> list[bytes]:
-    return [prefix + index.to_bytes(2) for index in range(count)]
-
-
-_WALLET_PAGE_NAMES = _list_names(WALLET_PREFIX, 1 << 14)
-_EARNINGS_PAGE_NAMES = _list_names(EARNINGS_PREFIX, 1 << 6)
-_AUDIT_PAGE_NAMES = _list_names(AUDIT_PREFIX, 1 << 6)
-_AUDITED_PAY_PAGE_NAMES = _list_names(b"h", 1 << 6)
-_REVOCATION_PAGE_NAMES = _list_names(b"v", 1 << 6)
-_KEY_PAGE_NAMES = _list_names(b"k", 1 << 12)
-_RETRY_PAGE_NAMES = _list_names(b"y", 1 << 6)
 
 
 class Earnings(msgspec.Struct, array_like=True, gc=False):
@@ -72,36 +77,40 @@ decode_wallet = msgspec.msgpack.Decoder(Wallet).decode
 decode_api_key = msgspec.msgpack.Decoder(KeyAccount).decode
 decode_record = msgspec.msgpack.Decoder(ReceiptRecord).decode
 decode_earnings = msgspec.msgpack.Decoder(Earnings).decode
+decode_wallets = msgspec.msgpack.Decoder(list[Wallet | None]).decode
+decode_records = msgspec.msgpack.Decoder(list[ReceiptRecord | None]).decode
+decode_earnings_rows = msgspec.msgpack.Decoder(list[Earnings | None]).decode
 decode_switch = msgspec.msgpack.Decoder(Switch).decode
 
 
 class Locations(NamedTuple):
-    """The page name and the key of each row. Two lists cost a fraction of one tuple for each row."""
+    """The page name and the key of each row. The frequent kinds of rows have them as `Items`."""
 
-    names: list[bytes]
-    keys: list[bytes]
+    names: Sequence[bytes]
+    keys: Sequence[bytes]
 
 
 SWITCH_LOCATION = Locations([b"s"], [b"s"])
 
 
-def _locate_by_hash(page_names: list[bytes], identifiers: Iterable[str]) -> Locations:
-    keys, mask = list(map(str.encode, identifiers)), len(page_names) - 1
-    return Locations([page_names[number & mask] for number in map(crc32, keys)], keys)
+def _locate_by_hash(prefix: bytes, page_count: int, identifiers: Iterable[str]) -> Locations:
+    if not (keys := pack_encodings(identifiers)):
+        return Locations([], [])
+    return Locations(pack_columns(prefix, split_integers(compute_checksums(keys) % page_count, 2)), keys)
 
 
 def locate_wallets(wallet_ids: Iterable[str]) -> Locations:
-    return _locate_by_hash(_WALLET_PAGE_NAMES, wallet_ids)
+    return _locate_by_hash(WALLET_PREFIX, 1 << 14, wallet_ids)
 
 
 def locate_api_keys(key_names: Iterable[KeyName]) -> Locations:
     """A wallet's keys are spread over 16 consecutive pages."""
-    locations = Locations([], [])
+    names, keys = [], []
     for wallet_id, key_id in key_names:
         (name_prefix, _), key_prefix = get_api_key_range(wallet_id)
-        locations.names.append(name_prefix + (crc32(key := key_id.encode()) & 0xF).to_bytes(1))
-        locations.keys.append(key_prefix + key)
-    return locations
+        names.append(name_prefix + (crc32(key := key_id.encode()) & 0xF).to_bytes(1))
+        keys.append(key_prefix + key)
+    return Locations(names, keys)
 
 
 def get_api_key_range(wallet_id: str) -> tuple[tuple[bytes, bytes], bytes]:
@@ -115,32 +124,34 @@ def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
 
 
 def locate_earnings(worker_ids: Iterable[str]) -> Locations:
-    return _locate_by_hash(_EARNINGS_PAGE_NAMES, worker_ids)
+    return _locate_by_hash(EARNINGS_PREFIX, 1 << 6, worker_ids)
 
 
 def locate_audits(worker_ids: Iterable[str]) -> Locations:
-    return _locate_by_hash(_AUDIT_PAGE_NAMES, worker_ids)
+    return _locate_by_hash(AUDIT_PREFIX, 1 << 6, worker_ids)
 
 
 def locate_audited_pay(worker_ids: Iterable[str]) -> Locations:
-    return _locate_by_hash(_AUDITED_PAY_PAGE_NAMES, worker_ids)
+    return _locate_by_hash(b"h", 1 << 6, worker_ids)
 
 
 def locate_revocations(subjects: Iterable[str]) -> Locations:
     """The table `revocations` has the same subjects. These rows spare each reservation two queries."""
-    return _locate_by_hash(_REVOCATION_PAGE_NAMES, subjects)
+    return _locate_by_hash(b"v", 1 << 6, subjects)
 
 
 def locate_retry_marks(groups: Iterable[CallGroup]) -> Locations:
     """A value is the latest hour of a group with a retry. Groups share the 2^20 rows, so it can only rule one out."""
     numbers = [crc32(wallet_id.encode(), crc32(group_digest)) for wallet_id, group_digest in groups]
-    names = [_RETRY_PAGE_NAMES[number & 0x3F] for number in numbers]
-    return Locations(names, [(number >> 18).to_bytes(2) for number in numbers])
+    hashes = np.array(numbers, np.int64)
+    return Locations(
+        pack_columns(b"y", split_integers(hashes & 0x3F, 2)), pack_columns(split_integers(hashes >> 18, 2))
+    )
 
 
 def locate_receipts(receipts: Iterable[bytes]) -> Locations:
-    keys = list(receipts)
-    return Locations([RECEIPT_PREFIX + key[_SEGMENT_PREFIX] + key[_PAGE_INDEX] for key in keys], keys)
+    keys = build_matrix(list(receipts), _RECEIPT_BYTES)
+    return Locations(pack_columns(RECEIPT_PREFIX, keys[:, _SEGMENT_PREFIX], keys[:, _PAGE_INDEX]), pack_columns(keys))
 
 
 def get_segment_page_range(segment_id: bytes) -> tuple[bytes, bytes]:
@@ -165,12 +176,14 @@ def locate_keys(hashes: Sequence[bytes]) -> Locations:
 
     Each of its 2^20 rows is a sequence of entries: a fingerprint, a receipt's page, and the last byte of its index.
     """
-    return Locations([_KEY_PAGE_NAMES[item[0] << 4 | item[1] & 0xF] for item in hashes], [item[2:3] for item in hashes])
+    matrix = build_matrix(hashes, _HASH_BYTES)
+    page_indexes = matrix[:, 0].astype(np.int64) << 4 | matrix[:, 1] & 0xF
+    return Locations(pack_columns(b"k", split_integers(page_indexes, 2)), pack_columns(matrix[:, 2:3]))
 
 
-def build_key_entries(hashes: Iterable[bytes], receipts: Iterable[bytes]) -> list[bytes]:
-    pairs = zip(hashes, receipts, strict=True)
-    return [item[KEY_FINGERPRINT] + receipt[_SEGMENT_PREFIX] + receipt[_STREAM_INDEX] for item, receipt in pairs]
+def build_key_entries(hashes: Sequence[bytes], receipts: Sequence[bytes]) -> Items:
+    fingerprints, keys = build_matrix(hashes, _HASH_BYTES)[:, KEY_FINGERPRINT], build_matrix(receipts, _RECEIPT_BYTES)
+    return pack_columns(fingerprints, keys[:, _SEGMENT_PREFIX], keys[:, _STREAM_INDEX])
 
 
 def find_key_entries(value: bytes, fingerprint: bytes) -> list[tuple[bytes, int]]:
@@ -198,29 +211,26 @@ def compact_key_entries(value: bytes, key_range: tuple[bytes, bytes]) -> bytes:
     return b"".join(reversed(latest_entries))
 
 
-def hash_wallets(wallet_ids: Iterable[str]) -> list[bytes]:
-    return [number.to_bytes(4) for number in map(crc32, map(str.encode, wallet_ids))]
+def hash_wallets(wallet_ids: Iterable[str]) -> Bytes:
+    """Return a matrix with the fingerprint of each."""
+    return split_integers(compute_checksums(pack_encodings(wallet_ids)), 4)
 
 
-def locate_lists(fingerprints: Sequence[bytes], partition_times: Iterable[int]) -> Locations:
+def locate_lists(fingerprints: Bytes, partition_times: ArrayLike) -> Locations:
     """Return locations in the partitions' indexes of receipts by wallet. `fingerprints` are from `hash_wallets`.
 
     Each of a partition's 2^16 rows is a sequence of entries: a fingerprint, and the page of a receipt.
     """
-    pairs = zip(fingerprints, map(_list_partition_names, partition_times), strict=True)
-    return Locations([names[item[0]] for item, names in pairs], [item[1:2] for item in fingerprints])
+    names = pack_columns(LIST_PREFIX, split_integers(np.asarray(partition_times), 4), fingerprints[:, :1])
+    return Locations(names, pack_columns(fingerprints[:, 1:2]))
 
 
-def build_list_entries(pairs: Collection[tuple[str, bytes]]) -> tuple[Locations, list[bytes]]:
-    """Each pair is a wallet id and the name of a page with a receipt of that wallet."""
-    fingerprints, pages = hash_wallets(map(itemgetter(0), pairs)), [name[1:] for _, name in pairs]
-    partition_times = {page: get_receipt_partition(page) for page in set(pages)}
-    return locate_lists(fingerprints, map(partition_times.__getitem__, pages)), list(map(add, fingerprints, pages))
-
-
-@lru_cache(16)
-def _list_partition_names(partition_time: int) -> list[bytes]:
-    return [LIST_PREFIX + partition_time.to_bytes(4) + bytes([index]) for index in range(256)]
+def build_list_entries(records: Sequence[ReceiptRecord]) -> tuple[Locations, Items]:
+    fingerprints = hash_wallets([record.wallet_id for record in records])
+    keys = build_matrix([record.receipt for record in records], _RECEIPT_BYTES)
+    times = keys[:, :4].copy().view(">u4").ravel()
+    entries = pack_columns(fingerprints, keys[:, _SEGMENT_PREFIX], keys[:, _PAGE_INDEX])
+    return locate_lists(fingerprints, times - times % PARTITION_SECONDS), entries
 
 
 def find_list_entries(value: bytes, fingerprint: bytes) -> set[bytes]:

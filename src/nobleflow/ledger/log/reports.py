@@ -95,9 +95,10 @@ async def scan_candidate_pages(
     for index in range(0, len(times), step):
         names: Iterable[bytes]
         if wallet_id:
-            chunk, (fingerprint,) = times[index : index + step], layout.hash_wallets([wallet_id])
-            values = await log.read_values(layout.locate_lists([fingerprint] * len(chunk), chunk))
-            names = layout.find_list_entries(b"".join(filter(None, values)), fingerprint)
+            chunk = times[index : index + step]
+            fingerprints = layout.hash_wallets([wallet_id] * len(chunk))
+            values = await log.read_values(layout.locate_lists(fingerprints, chunk))
+            names = layout.find_list_entries(b"".join(filter(None, values)), fingerprints[0].tobytes())
         else:
             names = await list_receipt_pages(log, times[index])
         first_time = since - MAX_LIST_DELAY_SECONDS

@@ -30,7 +30,8 @@ WORD_COUNT, SLOT_COUNT, USED_WORD_COUNT, ROW_COUNT, DEFERRED_ROW_COUNT, DEFERRED
 _KEY_BYTES, _VALUE_BYTES, _ROW_WORDS, _ROW_HEADER_WORDS = range(4)
 _REPLACED = 0xFFFFFFFF
 """As the length of a value."""
-_NIL, _BIN8, _BIN16, _BIN32, _ARRAY16, _ARRAY32, _MAP32 = 0xC0, 0xC4, 0xC5, 0xC6, 0xDC, 0xDD, 0xDF
+_NIL, BIN8, _BIN16, _BIN32, ARRAY16, ARRAY32, MAP32 = 0xC0, 0xC4, 0xC5, 0xC6, 0xDC, 0xDD, 0xDF
+_STR8 = 0xD9
 _MAX_HEADER_BYTES = 5
 _HELPER_OPTIONS: Any = {"forceinline": True, "_nrt": False}
 
@@ -79,17 +80,57 @@ def _view_page(address: int) -> tuple[Words, Bytes]:
     return _view_memory(address, get_item(_view_memory(address, 1)[0], WORD_COUNT))
 
 
+@compile_helper
+def _get_first_position(data: Bytes) -> int:
+    return _MAX_HEADER_BYTES if data[0] > ARRAY16 else 3 if data[0] == ARRAY16 else 1
+
+
+@compile_helper
+def _read_length(data: Bytes, position: int, length_bytes: int) -> tuple[int, int]:
+    """Return the end of the header at `position`, and the length in it."""
+    length = 0
+    for index in range(position + 1, position + 1 + length_bytes):
+        length = length << 8 | get_item(data, index)
+    return position + 1 + length_bytes, length
+
+
 @compile_allocating_helper
 def _split_items(data: Bytes, item_count: int) -> Integers:
     """Return the start and the end of each item."""
-    bounds = np.empty(2 * item_count, np.int64)
-    position = _MAX_HEADER_BYTES if data[0] > _ARRAY16 else 3 if data[0] == _ARRAY16 else 1
+    bounds, position = np.empty(2 * item_count, np.int64), _get_first_position(data)
     for index in range(item_count):
-        start, length = position + 1 + (1 << get_item(data, position) - _BIN8), 0
-        for length_index in range(position + 1, start):
-            length = length << 8 | get_item(data, length_index)
+        start, length = _read_length(data, position, 1 << get_item(data, position) - BIN8)
         bounds[2 * index], bounds[2 * index + 1], position = start, start + length, start + length
     return bounds
+
+
+@compile_helper
+def _skip_element(data: Bytes, position: int) -> tuple[int, int]:
+    """Return the start of its text if it is a string, or else `position`; and its end."""
+    start, remaining_count = position, 1
+    is_string = 0xA0 <= data[position] < _NIL or _STR8 <= data[position] < ARRAY16
+    while remaining_count:
+        code, length = get_item(data, position), 0
+        remaining_count -= 1
+        if code < 0x80 or code >= 0xE0 or _NIL <= code < BIN8:
+            position += 1
+        elif code < 0xA0:
+            position, remaining_count = position + 1, remaining_count + ((code & 0xF) << (code < 0x90))
+        elif code < _NIL:
+            position, length = position + 1, code & 0x1F
+        elif 0xCA <= code <= 0xD3:
+            position += 1 + (1 << (code & 3))
+        elif code <= _BIN32 or _STR8 <= code < ARRAY16:
+            position, length = _read_length(data, position, 1 << code - (BIN8 if code <= _BIN32 else _STR8))
+        elif code >= ARRAY16:
+            position, child_count = _read_length(data, position, 2 << (code & 1))
+            remaining_count += child_count << (code > ARRAY32)
+        else:
+            raise ValueError("a row must not contain a MessagePack extension")
+        if is_string:
+            start = position
+        position += length
+    return start, position
 
 
 @compile_helper
@@ -101,10 +142,14 @@ def _write_header(output: Bytes, position: int, code: int, length_bytes: int, le
 
 
 @compile_helper
+def _write_item_header(output: Bytes, position: int, length: int) -> int:
+    code = BIN8 if length < 1 << 8 else _BIN16 if length < 1 << 16 else _BIN32
+    return _write_header(output, position, code, 1 << code - BIN8, length)
+
+
+@compile_helper
 def _write_item(output: Bytes, position: int, source: Bytes, start: int, length: int) -> int:
-    code = _BIN8 if length < 1 << 8 else _BIN16 if length < 1 << 16 else _BIN32
-    position = _write_header(output, position, code, 1 << code - _BIN8, length)
-    return copy_items(output, position, source, start, start + length)
+    return copy_items(output, _write_item_header(output, position, length), source, start, start + length)
 
 
 @compile_helper
@@ -113,13 +158,13 @@ def _get_first_slot(words: Words, key_hash: int) -> int:
 
 
 @compile_allocating_helper
-def _hash_keys(addresses: Integers, data: Bytes, bounds: Integers, step: int) -> Integers:
+def _hash_keys(addresses: Integers, data: Bytes, bounds: Integers, key_indexes: Integers) -> Integers:
     """Return their FNV-1a hashes. The later passes let the cache misses of all rows overlap."""
     hashes = np.empty(len(addresses), np.int64)
     for index in range(len(addresses)):
         prefetch_item(_view_memory(addresses[index], 1)[0], 0)
         key_hash = 0x811C9DC5
-        for position in range(bounds[step * index], bounds[step * index + 1]):
+        for position in range(bounds[2 * key_indexes[index]], bounds[2 * key_indexes[index] + 1]):
             key_hash = (key_hash ^ get_item(data, position)) * 0x01000193 & 0xFFFFFFFF
         hashes[index] = key_hash ^ key_hash << 16 & 0xFFFFFFFF
     for index in range(len(addresses)):
@@ -187,13 +232,19 @@ def _write_row(address: int, key_hash: int, key: Bytes, value: Bytes, is_append:
 
 
 @compile_kernel
-def write_rows(addresses: Integers, data: Bytes, is_append: bool) -> int:
-    """`data` has a key and a value for each page address. Set that to 0 unless the row is deferred, and count those."""
-    bounds, deferred_count = _split_items(data, 2 * len(addresses)), 0
-    hashes = _hash_keys(addresses, data, bounds, 4)
+def write_rows(addresses: Integers, data: Bytes, key_indexes: Integers, value_distance: int, is_append: bool) -> int:
+    """Write one row for each page address. Set that to 0 unless the row is deferred, and count those.
+
+    `key_indexes` ascend, and select items of `data`. Each value is `value_distance` items after its key.
+    """
+    bounds = _split_items(data, key_indexes[-1] + value_distance + 1 if len(key_indexes) else 0)
+    hashes, deferred_count = _hash_keys(addresses, data, bounds, key_indexes), 0
     for index in range(len(addresses)):
-        key = data[bounds[4 * index] : bounds[4 * index + 1]]
-        value = data[bounds[4 * index + 2] : bounds[4 * index + 3]]
+        key_index, value_index = 2 * key_indexes[index], 2 * (key_indexes[index] + value_distance)
+        key, value = (
+            data[bounds[key_index] : bounds[key_index + 1]],
+            data[bounds[value_index] : bounds[value_index + 1]],
+        )
         if _write_row(addresses[index], hashes[index], key, value, is_append):
             addresses[index] = 0
         else:
@@ -202,10 +253,10 @@ def write_rows(addresses: Integers, data: Bytes, is_append: bool) -> int:
 
 
 @compile_kernel
-def read_values(addresses: Integers, keys: Bytes) -> bytes:
+def read_values(addresses: Integers, keys: Bytes, is_nested: bool) -> bytes:
     """`keys` has one item for each page address. Return an array of their values, with nil for a missing row."""
     bounds, rows, byte_count = _split_items(keys, len(addresses)), np.empty(len(addresses), np.int64), 0
-    hashes = _hash_keys(addresses, keys, bounds, 2)
+    hashes = _hash_keys(addresses, keys, bounds, np.arange(len(addresses)))
     for index in range(len(addresses)):
         words, memory = _view_page(addresses[index])
         slot = _find_slot(words, memory, hashes[index], keys[bounds[2 * index] : bounds[2 * index + 1]])
@@ -213,12 +264,14 @@ def read_values(addresses: Integers, keys: Bytes) -> bytes:
         if rows[index]:
             byte_count += get_item(words, rows[index] + _VALUE_BYTES)
     output = np.empty(byte_count + _MAX_HEADER_BYTES * (len(addresses) + 1), np.uint8)
-    position = _write_header(output, 0, _ARRAY32, 4, len(addresses))
+    position = _write_header(output, 0, ARRAY32, 4, len(addresses))
     for index in range(len(addresses)):
         if rows[index]:
             words, memory = _view_page(addresses[index])
             start, length = _locate_value(words, rows[index])
-            position = _write_item(output, position, memory, start, length)
+            if not is_nested:
+                position = _write_item_header(output, position, length)
+            position = copy_items(output, position, memory, start, start + length)
         else:
             position = _write_header(output, position, _NIL, 0, 0)
     return copy_to_bytes(output[:position])
@@ -229,7 +282,7 @@ def encode_page(address: int) -> bytearray:
     """Return the rows as a map with a header of 5 bytes. Their order depends on the buffer's history."""
     words, memory = _view_page(address)
     output = np.empty(len(memory), np.uint8)
-    position = _write_header(output, 0, _MAP32, 4, get_item(words, ROW_COUNT))
+    position = _write_header(output, 0, MAP32, 4, get_item(words, ROW_COUNT))
     row = HEADER_WORDS + 2 * get_item(words, SLOT_COUNT)
     while row < words[USED_WORD_COUNT]:
         start, length = _locate_value(words, row)
@@ -239,3 +292,25 @@ def encode_page(address: int) -> bytearray:
             position = _write_item(output, position, memory, start, length)
         row += get_item(words, row + _ROW_WORDS)
     return copy_to_bytearray(output[:position])
+
+
+@compile_kernel
+def wrap_items(data: Bytes, item_count: int) -> bytearray:
+    """`data` is an array of any elements. Return one of binary items, with each string's text or else the encoding."""
+    output = np.empty(len(data) + _MAX_HEADER_BYTES * (item_count + 1), np.uint8)
+    position, end = _write_header(output, 0, ARRAY32, 4, item_count), _get_first_position(data)
+    for _ in range(item_count):
+        start, end = _skip_element(data, end)
+        position = _write_item(output, position, data, start, end - start)
+    return copy_to_bytearray(output[:position])
+
+
+@compile_kernel
+def compute_checksums(data: Bytes, table: Integers, checksums: Integers) -> None:
+    """Set `checksums` to the CRC-32 of each item. `table` has the remainder of each byte."""
+    bounds = _split_items(data, len(checksums))
+    for index in range(len(checksums)):
+        remainder = 0xFFFFFFFF
+        for position in range(bounds[2 * index], bounds[2 * index + 1]):
+            remainder = table[(remainder ^ get_item(data, position)) & 0xFF] ^ remainder >> 8
+        checksums[index] = remainder ^ 0xFFFFFFFF

@@ -9,13 +9,25 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from itertools import chain, compress, filterfalse
 from operator import attrgetter
+from typing import TypeVar
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.audit_rows import load_audit_rows, store_audit_rows
 from nobleflow.ledger.log.cache import Batch, PageCache, decode_page
+from nobleflow.ledger.log.items import pack_encodings
 from nobleflow.ledger.log.layout import Earnings, Locations, Switch, decode_record, encode_row
 from nobleflow.ledger.log.usage_sums import store_usage_sums
-from nobleflow.ledger.state import KeyBinding, KeyName, LedgerState, LogKeys, ReceiptRecord, StateKeys, Steps, Wallet
+from nobleflow.ledger.state import (
+    ACCEPTED_STATES,
+    KeyBinding,
+    KeyName,
+    LedgerState,
+    LogKeys,
+    ReceiptRecord,
+    StateKeys,
+    Steps,
+    Wallet,
+)
 from nobleflow.ledger.storage.interface import ConstraintError, OutcomeT
 from nobleflow.ledger.wallets.expiry_rules import get_key_range
 from nobleflow.ledger.wallets.refund_rows import (
@@ -35,6 +47,9 @@ _COMPACTION_BYTES = 2 * MAX_GROUP_ROWS * layout.KEY_ENTRY_BYTES
 _RECENT_LIST_BYTES = 256 * layout.LIST_ENTRY_BYTES
 """A repeated entry in the index by wallet is harmless, so only this much of a row is searched for it."""
 _FIRST_ENTRY_PAGE = slice(layout.FINGERPRINT_BYTES, layout.KEY_ENTRY_BYTES)
+
+_KeyT = TypeVar("_KeyT")
+_RowT = TypeVar("_RowT")
 
 _get_receipt, _get_wallet_id = attrgetter("receipt"), attrgetter("wallet_id")
 
@@ -97,9 +112,8 @@ class LogTransaction:
         return [decode_record(value) for name in names for value in decode_page(self._cache.encode_page(name)).values()]
 
     def load_wallets(self, wallet_ids: Collection[str]) -> Steps[None]:
-        values = yield from self.read_values(layout.locate_wallets(wallet_ids))
-        pairs = zip(compress(wallet_ids, values), map(layout.decode_wallet, filter(None, values)), strict=True)
-        wallets = self.state.wallets = dict(pairs)
+        rows = yield from self._cache.read_rows(layout.locate_wallets(wallet_ids), layout.decode_wallets)
+        wallets = self.state.wallets = _index_rows(wallet_ids, rows)
         if "wallets" in self.switch.import_cursors:
             wallets |= (yield from _load_tables(StateKeys(wallet_ids=set(wallet_ids).difference(wallets)))).wallets
 
@@ -112,18 +126,17 @@ class LogTransaction:
         self.batch.puts.add_rows(locations, map(encode_row, keys))
 
     def load_earnings(self, worker_ids: Collection[str]) -> Steps[dict[str, Earnings]]:
-        values = yield from self.read_values(layout.locate_earnings(worker_ids))
-        rows = [layout.decode_earnings(value) if value else Earnings() for value in values]
-        return dict(zip(worker_ids, rows, strict=True))
+        rows = yield from self._cache.read_rows(layout.locate_earnings(worker_ids), layout.decode_earnings_rows)
+        return dict(zip(worker_ids, [row or Earnings() for row in rows], strict=True))
 
     def store_earnings(self, earnings: dict[str, Earnings]) -> None:
-        self.batch.puts.add_rows(layout.locate_earnings(earnings), map(encode_row, earnings.values()))
+        self.batch.puts.add_rows(layout.locate_earnings(earnings), pack_encodings(earnings.values()))
 
     def store_wallets(self, wallets: Collection[Wallet]) -> None:
         for wallet in wallets:
             if not (0 <= wallet.reserved <= wallet.balance <= wallet.deposited and wallet.open_count >= 0):
                 raise ConstraintError(f"{wallet} violates the constraint wallet_amounts")
-        self.batch.puts.add_rows(layout.locate_wallets(map(_get_wallet_id, wallets)), map(encode_row, wallets))
+        self.batch.puts.add_rows(layout.locate_wallets(map(_get_wallet_id, wallets)), pack_encodings(wallets))
 
     def store_switch(self) -> None:
         self.batch.puts.add_rows(layout.SWITCH_LOCATION, [encode_row(self.switch)])
@@ -144,9 +157,9 @@ class LogTransaction:
         return names
 
     def _load_receipts(self, keys: StateKeys) -> Steps[None]:
-        values = yield from self.read_values(layout.locate_receipts(keys.receipts))
-        pairs = zip(compress(keys.receipts, values), map(decode_record, filter(None, values)), strict=True)
-        receipts = self.state.receipts = dict(pairs)
+        receipt_list = list(keys.receipts)
+        rows = yield from self._cache.read_rows(layout.locate_receipts(receipt_list), layout.decode_records)
+        receipts = self.state.receipts = _index_rows(receipt_list, rows)
         if keys.segment_ids:
             ranges = list(map(layout.get_segment_page_range, keys.segment_ids))
             records = yield from self.read_records((yield from self._cache.list_names(ranges)))
@@ -221,8 +234,7 @@ class LogTransaction:
         for record in records:
             if not 0 <= record.paid <= record.charged <= record.reserved:
                 raise ConstraintError(f"{record} violates the constraint receipt_amounts")
-        locations = layout.locate_receipts(map(_get_receipt, records))
-        self.batch.puts.add_rows(locations, map(encode_row, records))
+        self.batch.puts.add_rows(layout.locate_receipts(map(_get_receipt, records)), pack_encodings(records))
         self.store_wallets(changes.wallets.values())
         self.store_api_keys(changes.keys.values())
         yield from self.store_revocations(subject for _, subject, _ in changes.revocations)
@@ -238,7 +250,7 @@ class LogTransaction:
         self.store_earnings(earnings)
         yield from self._mark_retries(set(filter(None, map(parse_retry_subject, changes.fences))))
         yield from self._index_keys(list(filter(_is_indexed, (*new_records, *filter(get_call_group, closed_records)))))
-        yield from self._index_wallets(new_records, locations.names)
+        yield from self._index_wallets([record for record in new_records if record.state in ACCEPTED_STATES])
         yield from store_usage_sums(
             self._cache, self.batch, chain(new_records, closed_records), changes.receipt_refunds
         )
@@ -249,9 +261,10 @@ class LogTransaction:
     def _mark_retries(self, groups: set[KeyBinding]) -> Steps[None]:
         sorted_groups = sorted(groups, key=get_group_time)
         values = yield from self.read_values(locations := layout.locate_retry_marks(sorted_groups))
-        for group, name, key, value in zip(sorted_groups, *locations, values, strict=True):
-            if (mark := get_group_time(group).to_bytes(4)) > (value or b""):
-                self.batch.puts.add_rows(Locations([name], [key]), [mark])
+        marks = [get_group_time(group).to_bytes(4) for group in sorted_groups]
+        self.batch.puts.add_rows(
+            locations, [max(mark, value or b"") for mark, value in zip(marks, values, strict=True)]
+        )
 
     def _index_keys(self, records: Sequence[ReceiptRecord]) -> Steps[None]:
         bindings = [(record.wallet_id, record.key_digest or b"") for record in records]
@@ -259,33 +272,51 @@ class LogTransaction:
             self._key_hashes.update(zip(new_bindings, layout.hash_bindings(new_bindings), strict=True))
         hashes = list(map(self._key_hashes.__getitem__, bindings))
         locations = layout.locate_keys(hashes)
-        self.batch.appends.add_rows(locations, layout.build_key_entries(hashes, map(_get_receipt, records)))
-        counts = Counter(zip(*locations, strict=True))
-        values = yield from self.read_values(Locations([name for name, _ in counts], [key for _, key in counts]))
+        self.batch.appends.add_rows(locations, layout.build_key_entries(hashes, list(map(_get_receipt, records))))
+        values = yield from self.read_values(locations)
         low, high = key_range = get_key_range(self.state.partitions)
-        for ((name, key), count), value in zip(counts.items(), values, strict=True):
-            if value and (
-                not low <= value[_FIRST_ENTRY_PAGE] < high
-                or len(value) % _COMPACTION_BYTES + count * layout.KEY_ENTRY_BYTES >= _COMPACTION_BYTES
-            ):
-                self.batch.puts.add_rows(Locations([name], [key]), [layout.compact_key_entries(value, key_range)])
+        counts = Counter(
+            (locations.names[index], locations.keys[index], value)
+            for index, value in enumerate(values)
+            if value and (len(value) > _COMPACTION_BYTES // 2 or not low <= value[_FIRST_ENTRY_PAGE] < high)
+        )
+        rows = [
+            (name, key, layout.compact_key_entries(value, key_range))
+            for (name, key, value), count in counts.items()
+            if not low <= value[_FIRST_ENTRY_PAGE] < high
+            or len(value) % _COMPACTION_BYTES + count * layout.KEY_ENTRY_BYTES >= _COMPACTION_BYTES
+        ]
+        if rows:
+            names, keys, compacted_values = zip(*rows, strict=True)
+            self.batch.puts.add_rows(Locations(names, keys), compacted_values)
 
-    def _index_wallets(self, records: Sequence[ReceiptRecord], page_names: Sequence[bytes]) -> Steps[None]:
-        """`page_names` begins with those of `records`."""
-        pairs = {(row.wallet_id, name) for row, name in zip(records, page_names, strict=False) if row.is_accepted}
+    def _index_wallets(self, records: Sequence[ReceiptRecord]) -> Steps[None]:
         # Repeats are rare in a wallet with one open stream, so its row is not read.
         wallets = self.state.wallets
-        busy_pairs = [pair for pair in pairs if wallets[pair[0]].open_count > 1]
-        locations, entries = layout.build_list_entries(busy_pairs)
-        rows = dict.fromkeys(zip(*locations, strict=True))
-        values = yield from self.read_values(Locations([name for name, _ in rows], [key for _, key in rows]))
-        rows.update(zip(list(rows), values, strict=True))
-        for pair, name, key, entry in zip(busy_pairs, *locations, entries, strict=True):
-            if (value := rows[name, key]) and value.find(entry, -_RECENT_LIST_BYTES) >= 0:
-                pairs.remove(pair)
-        locations, entries = layout.build_list_entries(pairs)
+        locations, entries = layout.build_list_entries(
+            [row for row in records if wallets[row.wallet_id].open_count < 2]
+        )
         yield from self._cache.load_pages(locations.names)
         self.batch.appends.add_rows(locations, entries)
+        locations, entries = layout.build_list_entries(
+            [row for row in records if wallets[row.wallet_id].open_count > 1]
+        )
+        row_entries: defaultdict[tuple[bytes, bytes], list[bytes]] = defaultdict(list)
+        for name, key, entry in dict.fromkeys(zip(*locations, entries, strict=True)):
+            row_entries[name, key].append(entry)
+        locations = Locations([name for name, _ in row_entries], [key for _, key in row_entries])
+        values = yield from self.read_values(locations)
+        additions = [
+            b"".join([entry for entry in new_entries if not value or value.find(entry, -_RECENT_LIST_BYTES) < 0])
+            for new_entries, value in zip(row_entries.values(), values, strict=True)
+        ]
+        self.batch.appends.add_rows(
+            Locations(*(list(compress(column, additions)) for column in locations)), filter(None, additions)
+        )
+
+
+def _index_rows(keys: Iterable[_KeyT], rows: Sequence[_RowT | None]) -> dict[_KeyT, _RowT]:
+    return dict(zip(compress(keys, rows), filter(None, rows), strict=True))
 
 
 def _is_indexed(record: ReceiptRecord) -> bool:

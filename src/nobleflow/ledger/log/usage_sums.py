@@ -45,12 +45,16 @@ def store_usage_sums(
     cache: PageCache, batch: Batch, records: Iterable[ReceiptRecord], refunds: Iterable[tuple[ReceiptRecord, int]]
 ) -> Steps[None]:
     """Add the `records` that this batch has settled, and its `refunds`, to the page of each receipt's partition."""
-    changes = [(record, get_settlement_sums(record)) for record in records if record.state == "settled"]
-    changes += ((record, get_refund_sums(amount)) for record, amount in refunds)
+    similar_records: defaultdict[tuple[bytes, int | None, str | None], list[ReceiptRecord]] = defaultdict(list)
+    for record in records:
+        if record.state == "settled":
+            similar_records[record.receipt[:4], record.created_at, record.model].append(record)
+    changes = [(group[0], list(map(get_settlement_sums, group))) for group in similar_records.values()]
+    changes += ((record, [get_refund_sums(amount)]) for record, amount in refunds)
     groups: defaultdict[tuple[int, int, str | None], list[Sequence[int]]] = defaultdict(list)
     for record, sums in changes:
         partition_time = get_partition_time(get_segment_time(record.receipt))
-        groups[partition_time, get_list_time(record) // USAGE_STEP_SECONDS, record.model].append(sums)
+        groups[partition_time, get_list_time(record) // USAGE_STEP_SECONDS, record.model] += sums
     locations = Locations(
         [get_usage_page_name(partition_time) for partition_time, _, _ in groups],
         [(step * USAGE_STEP_SECONDS).to_bytes(4) + (model or "").encode() for _, step, model in groups],

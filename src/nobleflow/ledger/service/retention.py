@@ -41,7 +41,6 @@ from nobleflow.ledger.storage.interface import (
 from nobleflow.ledger.wallets.expiry_rules import RUNNING_TIME_STEP_SECONDS, advance_expiry
 from nobleflow.network.files import sync_path
 
-DEFAULT_RETENTION_DAYS = 7
 CHECK_INTERVAL_SECONDS = 600
 MIN_MERGE_RETRY_SECONDS = 0.25
 MAX_MERGE_RETRY_SECONDS = 60.0

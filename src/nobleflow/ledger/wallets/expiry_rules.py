@@ -17,6 +17,7 @@ from nobleflow.ledger.state import (
 from nobleflow.protocol.identifiers import get_segment_time
 from nobleflow.protocol.ledger import IDEMPOTENCY_KEY_LIFETIME_SECONDS
 
+DEFAULT_RETENTION_DAYS = 7
 RUNNING_TIME_STEP_SECONDS = 60
 KEY_RETENTION_SECONDS = IDEMPOTENCY_KEY_LIFETIME_SECONDS + RUNNING_TIME_STEP_SECONDS
 """A partition is recent for this much running time after its last new receipt."""
