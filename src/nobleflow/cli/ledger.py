@@ -37,6 +37,7 @@ from nobleflow.network.addresses import format_address
 from nobleflow.network.certificates import CertificateInstaller, accept_initial_files, watch_certificates
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
+from nobleflow.network.huge_pages import maintain_huge_pages
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.logs import configure_logging
 from nobleflow.network.secrets_file import read_secrets, watch_secrets
@@ -118,7 +119,7 @@ def run_service(
         )
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, service_task.cancel)
-        with run_background_tasks(reloaders):
+        with run_background_tasks([*reloaders, maintain_huge_pages]):
             await asyncio.wait([service_task])
         if not service_task.cancelled():
             service_task.result()

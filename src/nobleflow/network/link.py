@@ -15,7 +15,7 @@ import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, Protocol, cast
 
@@ -100,6 +100,11 @@ class Link(asyncio.BufferedProtocol):
         """Send `payload`, unless the link is closed. A receiver that leaves the write buffer full loses the link."""
         if not self._is_closing:
             self._transport.write(_HEADER.pack(len(payload)) + payload)
+
+    def send_frames(self, payloads: Iterable[bytes]) -> None:
+        """As `send_frame` for each, in one system call."""
+        if not self._is_closing:
+            self._transport.write(b"".join([_HEADER.pack(len(payload)) + payload for payload in payloads]))
 
     def set_reading(self, is_reading: bool) -> None:
         """While it is off, frames wait in the socket and do not wake the process."""

@@ -281,9 +281,9 @@ async def test_replay_loads_each_page_once(tmp_path, start_service, monkeypatch)
         await service.commit(*(protocol.Deposit(key, f"id-{index}", 1) for key in random.sample(wallet_ids, 40)))
     names, load_page = [], RowStore.load_page
 
-    def record_load(self, name, content, *spare_sizes):
-        names.extend([] if spare_sizes else [name])
-        load_page(self, name, content, *spare_sizes)
+    def record_load(self, name, content):
+        names.append(name)
+        load_page(self, name, content)
 
     monkeypatch.setattr(RowStore, "load_page", record_load)
     monkeypatch.setattr(sqlite, "LOAD_BATCH_COUNT", 2)

@@ -64,3 +64,35 @@ def test_change_of_a_removed_page_is_refused_whole():
         store.write_rows([b"first", b"second"], [b"key"] * 2, [b"value"] * 2, is_append=False)
 
     assert store.read_values([b"first"], [b"key"]) == [None]
+
+
+def test_write_asks_once_for_each_protected_page_and_skips_the_rejected_ones():
+    store, asked_names = create_store(), []
+
+    def write_rows(value):
+        def accept_page(name):
+            asked_names.append(name)
+            return name != b"second"
+
+        store.write_rows(NAMES * 2, [b"key"] * 6, [value] * 6, is_append=True, accept_page=accept_page)
+
+    write_rows(b"a")
+    store.protect_page(b"third")
+    write_rows(b"b" * 100)
+
+    assert asked_names == [*NAMES, b"second", b"third"]
+    assert store.read_values(NAMES, [b"key"] * 3) == [b"aa" + b"b" * 200, None, b"aa" + b"b" * 200]
+
+
+def test_index_of_the_pages_follows_their_loads_and_removals():
+    random, store, expected = Random(0), RowStore(), {}
+    for step in range(3000):
+        if (name := str(random.randrange(1500)).encode()) in expected:
+            store.remove_page(name)
+            del expected[name]
+            assert not store.has_pages([*list(expected)[:5], name])
+        else:
+            store.load_page(name, b"")
+            store.write_rows([name], [b"key"], [expected.setdefault(name, str(step).encode())], is_append=False)
+
+    assert store.read_values(list(expected), [b"key"] * len(expected)) == list(expected.values())

@@ -30,8 +30,8 @@ from nobleflow.bench.settings import DRAIN_TIMEOUT_SECONDS, BenchError, RunSetti
 from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.forking import pin_process
+from nobleflow.network.huge_pages import maintain_huge_pages
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS, GetWorkerAudits, ListDueAudits
-from nobleflow.router.runtime.huge_pages import maintain_huge_pages
 
 CONNECTIONS_PER_SECOND = 400
 CONNECT_TIMEOUT_SECONDS = 120.0

@@ -10,7 +10,6 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, filterfalse
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -248,7 +247,7 @@ class PageCache:
         batches = [(LogHead(*row[:2]), *_read_batch(*row)) for row in rows.batches]
         changes = [item for _, batch, _ in batches for item in (batch.puts, batch.appends)]
         columns = (Items(bytearray(item.names)) for item in changes)
-        yield from self.load_pages(chain.from_iterable(filterfalse(self._rows.has_pages, columns)))
+        yield from self.load_pages(name for names in columns if not self._rows.has_pages(names) for name in names)
         for sequence, (head, batch, byte_count) in enumerate(batches, first_sequence):
             is_start = is_empty and sequence == first_sequence
             if head.sequence != sequence or not (is_start or batch.previous_digest == self.head.digest):

@@ -1,4 +1,4 @@
-"""Lists of byte strings in one buffer each, so that a batch's rows pass to the compiled loops without an object each."""
+"""Lists of byte strings in one buffer each, so that the compiled loops need no Python object for each row."""
 
 import zlib
 from collections.abc import Iterable, Iterator, Sequence

@@ -241,10 +241,8 @@ def write_rows(addresses: Integers, data: Bytes, key_indexes: Integers, value_di
     hashes, deferred_count = _hash_keys(addresses, data, bounds, key_indexes), 0
     for index in range(len(addresses)):
         key_index, value_index = 2 * key_indexes[index], 2 * (key_indexes[index] + value_distance)
-        key, value = (
-            data[bounds[key_index] : bounds[key_index + 1]],
-            data[bounds[value_index] : bounds[value_index + 1]],
-        )
+        key = data[bounds[key_index] : bounds[key_index + 1]]
+        value = data[bounds[value_index] : bounds[value_index + 1]]
         if _write_row(addresses[index], hashes[index], key, value, is_append):
             addresses[index] = 0
         else:

@@ -7,9 +7,10 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Sequence
 from functools import partial
+from itertools import chain, islice
 from typing import NamedTuple
 
 import msgspec
@@ -35,6 +36,7 @@ from nobleflow.network.link import Link, LinkOptions, serve_links
 from nobleflow.network.tasks import run_background_tasks
 from nobleflow.protocol.credentials import Secrets, compute_secret_id
 from nobleflow.protocol.ledger import (
+    LedgerMessage,
     LedgerRequest,
     LedgerResponse,
     OperationError,
@@ -62,7 +64,16 @@ MAX_CONNECT_SECONDS = 2.5
 
 logger = logging.getLogger(__name__)
 
+
+class _TransactionRequest(LedgerMessage):
+    """A `LedgerRequest` whose operations are all valid, and no scan. It is decoded in one call."""
+
+    request_id: int
+    operations: list[TransactionOperation]
+
+
 _decode_request = msgspec.msgpack.Decoder(LedgerRequest).decode
+_decode_transaction_request = msgspec.msgpack.Decoder(_TransactionRequest).decode
 _operation_decoder: msgspec.msgpack.Decoder[TransactionOperation | ScanOperation] = msgspec.msgpack.Decoder(
     TransactionOperation | ScanOperation
 )
@@ -100,8 +111,9 @@ async def serve_ledger(
 class _QueuedRequest(NamedTuple):
     session: "_Session"
     request_id: int
-    items: list[TransactionOperation | OperationError]
-    """An error stands for an operation that could not be decoded."""
+    operations: list[TransactionOperation]
+    errors: dict[int, OperationError]
+    """By their index in the request, for the operations that were refused at once."""
     byte_count: int
 
 
@@ -155,33 +167,46 @@ class LedgerService:
     def remove_session(self, session: "_Session") -> None:
         self._sessions.remove(session)
 
-    def receive_request(self, session: "_Session", request: LedgerRequest, byte_count: int) -> None:
+    def receive_request(self, session: "_Session", payload: bytes) -> None:
+        """Raise DecodeError or RecursionError if `payload` is no request."""
+        try:
+            request = _decode_transaction_request(payload)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            request = None
+        if request and self._is_active and RetireSecret not in map(type, request.operations):
+            self._requests.append(_QueuedRequest(session, request.request_id, request.operations, {}, len(payload)))
+            self._has_work.set()
+        else:
+            self._inspect_request(session, _decode_request(payload), len(payload))
+
+    def _inspect_request(self, session: "_Session", request: LedgerRequest, byte_count: int) -> None:
         if not self._is_active:
             self._refused_at = time.monotonic()
             self._refused_request_count += 1
             self._has_work.set()
             session.send_response(request.request_id, None)
             return
-        operations: list[TransactionOperation | OperationError] = []
-        for payload in request.operations:
+        operations: list[TransactionOperation] = []
+        errors: dict[int, OperationError] = {}
+        for index, payload in enumerate(request.operations):
             try:
                 operation = _operation_decoder.decode(payload)
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                operations.append(OperationError("undecodable", f"invalid operation: {error}"))
+                errors[index] = OperationError("undecodable", f"invalid operation: {error}")
                 continue
             if type(operation) is RetireSecret and not self._has_promoted_successor(operation):
                 message = f"the ledger's secrets file does not sign with successor_id={operation.successor_id!r}"
-                operations.append(OperationError("conflict", f"{message}; copy the promoted file to every node first"))
+                errors[index] = OperationError("conflict", f"{message}; copy the promoted file to every node first")
             elif not isinstance(operation, ScanOperation):
                 operations.append(operation)
             elif len(request.operations) > 1:
-                operations.append(OperationError("invalid", f"{type(operation).__name__} must be sent alone"))
+                errors[index] = OperationError("invalid", f"{type(operation).__name__} must be sent alone")
             else:
                 task = asyncio.create_task(self._answer_scan(session, request.request_id, operation))
                 session.scan_tasks.add(task)
                 task.add_done_callback(session.scan_tasks.discard)
                 return
-        self._requests.append(_QueuedRequest(session, request.request_id, operations, byte_count))
+        self._requests.append(_QueuedRequest(session, request.request_id, operations, errors, byte_count))
         self._has_work.set()
 
     def _has_promoted_successor(self, operation: RetireSecret) -> bool:
@@ -296,14 +321,20 @@ class LedgerService:
             byte_count += request.byte_count
             if byte_count >= MAX_BATCH_BYTES:
                 break
-        operations = [item for request in requests for item in request.items if not isinstance(item, OperationError)]
+        operations = list(chain.from_iterable(request.operations for request in requests))
         async with self._write_lock:
             results = iter(await self._writer.commit_batch(operations))
         self._commit_count += bool(requests)
+        responses: defaultdict[_Session, list[bytes]] = defaultdict(list)
+        response = _build_response(0, None, self._writer)
         for request in requests:
             self._requests.popleft()
-            request_results = [item if isinstance(item, OperationError) else next(results) for item in request.items]
-            request.session.send_response(request.request_id, request_results, self._writer)
+            response.request_id, response.results = request.request_id, list(islice(results, len(request.operations)))
+            for index, error in request.errors.items():
+                response.results.insert(index, error)
+            responses[request.session].append(_encode_response(response))
+        for session, payloads in responses.items():
+            session.link.send_frames(payloads)
         return len(operations)
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
@@ -325,11 +356,9 @@ class _Session:
 
     def receive_frame(self, payload: bytes) -> None:
         try:
-            request = _decode_request(payload)
+            self._service.receive_request(self, payload)
         except (msgspec.DecodeError, RecursionError) as error:
             self.link.abort(f"invalid request: {error}")
-        else:
-            self._service.receive_request(self, request, len(payload))
 
     def handle_close(self) -> None:
         self._service.remove_session(self)
@@ -337,9 +366,13 @@ class _Session:
             task.cancel()
 
     def send_response(self, request_id: int, results: list[Result] | None, writer: BatchWriter | None = None) -> None:
-        response = LedgerResponse(request_id, results)
-        if writer:
-            response.revocation_sequence = writer.totals.revocation_count
-            response.receipt_time = compute_receipt_time(writer.totals, time.time())
-            response.writer_id, response.commit_count = writer.marker
-        self.link.send_frame(_encode_response(response))
+        self.link.send_frame(_encode_response(_build_response(request_id, results, writer)))
+
+
+def _build_response(request_id: int, results: list[Result] | None, writer: BatchWriter | None) -> LedgerResponse:
+    response = LedgerResponse(request_id, results)
+    if writer:
+        response.revocation_sequence = writer.totals.revocation_count
+        response.receipt_time = compute_receipt_time(writer.totals, time.time())
+        response.writer_id, response.commit_count = writer.marker
+    return response

@@ -30,6 +30,7 @@ from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.addresses import format_address
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.heartbeat import Heartbeat
+from nobleflow.network.huge_pages import maintain_huge_pages
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.listener import PUBLIC_RESERVED_DESCRIPTORS, create_listener, fit_connection_limits
 from nobleflow.network.logs import BoundedQueueHandler
@@ -80,7 +81,6 @@ from nobleflow.router.runtime.data_directory import DataDirectory
 from nobleflow.router.runtime.defects import guard_methods, install_exception_handlers, stop_process
 from nobleflow.router.runtime.driver import Driver
 from nobleflow.router.runtime.garbage_collection import run_collections
-from nobleflow.router.runtime.huge_pages import maintain_huge_pages
 from nobleflow.router.runtime.ledger_progress import read_progress, store_progress
 from nobleflow.router.runtime.loop_monitor import LoopMonitor
 from nobleflow.router.runtime.moderation import create_moderator

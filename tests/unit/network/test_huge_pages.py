@@ -4,7 +4,7 @@ import ctypes
 import mmap
 from pathlib import Path
 
-from nobleflow.router.runtime.huge_pages import list_heap_ranges
+from nobleflow.network.huge_pages import list_heap_ranges
 
 SIZE_BYTES = 4 << 20
 
