@@ -1,4 +1,4 @@
-"""Measures reservations and settlements per second through the real client, service and PostgreSQL.
+"""Measures reservations and settlements per second through the real client, TLS, service and PostgreSQL.
 
     python -m benchmarks.ledger_throughput DIRECTORY --rates 8000 16000 40000 --standbys 2
 
@@ -38,10 +38,12 @@ from nobleflow.ledger.node.postgres_settings import REPLICATION_PARAMETERS
 from nobleflow.ledger.state import PARTITION_SECONDS
 from nobleflow.ledger.storage.postgres_mirror import repeat_in_mirror
 from nobleflow.localcluster import PortAllocator
+from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.network.event_loop import configure_server_process, run_event_loop
 from nobleflow.network.link import LinkOptions
 from nobleflow.network.secrets_file import write_secrets
-from nobleflow.protocol.credentials import generate_secrets
+from nobleflow.network.tls import create_client_context
+from nobleflow.protocol.credentials import Secrets, generate_secrets
 from nobleflow.protocol.diagnosis import StoredDiagnosis, encode_diagnosis
 from nobleflow.protocol.identifiers import build_receipt, build_segment_id
 from nobleflow.protocol.ledger import (
@@ -89,7 +91,8 @@ APPLY_PRELOADED_RECEIPTS = """
 @dataclass(frozen=True)
 class Step:
     addresses: list[str]
-    link_options: LinkOptions
+    secrets: Secrets
+    ca_file: Path
     client_count: int
     wallet_count: int
     operations_per_second: float
@@ -116,6 +119,7 @@ async def offer_load(step: Step) -> StepResult:
     window_end = window_start + step.measured_seconds
     due_settlements: list[tuple[float, str, str, int, int]] = []
     open_count = 0
+    link_options = LinkOptions(LEDGER_SERVICE, step.secrets, create_client_context(step.ca_file))
     diagnoses = [
         encode_diagnosis(StoredDiagnosis(*map(random.randrange, (4000, 5, 1, 100, 100, 3000, 20_000))))
         for _ in range(100_000)
@@ -143,7 +147,7 @@ async def offer_load(step: Step) -> StepResult:
 
     async with contextlib.AsyncExitStack() as stack:
         clients = [
-            await stack.enter_async_context(LedgerClient(step.addresses, step.link_options))
+            await stack.enter_async_context(LedgerClient(step.addresses, link_options))
             for _ in range(step.client_count)
         ]
         segments = [(0.0, b"", itertools.count())] * len(clients)
@@ -345,7 +349,8 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
         run_standalone_postgres(directory / "primary", ports.allocate_ports(1), PRIMARY_PARAMETERS)
     )
     await require_standbys(dsn, 0)
-    link_options = LinkOptions(LEDGER_SERVICE, generate_secrets())
+    certificates = CertificateAuthority(directory / "tls").issue_certificate("ledger", "IP:127.0.0.1")
+    link_options = LinkOptions(LEDGER_SERVICE, generate_secrets(), create_client_context(certificates.ca_file))
     write_secrets(secrets_file := directory / "secrets.json", link_options.secrets)
     service_ports = [ports.allocate_ports(1) for _ in range(1 + arguments.standbys)]
     addresses = [f"127.0.0.1:{port}" for port in service_ports]
@@ -354,6 +359,8 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
         options = [
             f"--port={port}",
             f"--secrets-file={secrets_file}",
+            f"--tls-cert-file={certificates.cert_file}",
+            f"--tls-key-file={certificates.key_file}",
             "--switch-to-log" if arguments.log else "--no-switch-to-log",
         ]
         command = [sys.executable, "-m", "nobleflow", "ledger", "serve", *options]
@@ -385,7 +392,8 @@ async def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitSta
             load = client_count, arguments.wallets, process_rate
             step = Step(
                 addresses,
-                LinkOptions(LEDGER_SERVICE, link_options.secrets),
+                link_options.secrets,
+                certificates.ca_file,
                 *load,
                 time.monotonic() + 3,
                 arguments.seconds,
