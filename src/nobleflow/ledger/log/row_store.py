@@ -12,6 +12,8 @@ from nobleflow.ledger.log.row_kernels import DEFERRED_BYTE_COUNT, DEFERRED_ROW_C
 
 _MAX_SPARE_BYTES, _MAX_SPARE_ROWS = 16384, 96
 """A full page grows fourfold within these limits, and by a sixteenth beyond them."""
+_SIZE_STEP_WORDS, _MALLOC_HEADER_WORDS = 256, 4
+"""glibc walks a list of the distinct sizes of its free chunks, with a cache miss for each. So there must be few."""
 _ENTRY_TYPE = np.dtype([("header", "V2"), ("value", "<i8")])
 """Of a value of the index, as `read_values` returns it."""
 _IS_WRITABLE = 1
@@ -141,6 +143,8 @@ def _encode_map(rows: dict[bytes, bytes]) -> bytearray:
 def _create_buffer(content: bytes | bytearray, spare_rows: int, spare_bytes: int) -> Words:
     row_count = int.from_bytes(content[1:5])
     word_count, slot_count = row_kernels.compute_page_size(row_count + spare_rows, len(content) + spare_bytes)
+    if word_count > _SIZE_STEP_WORDS:
+        word_count += -(word_count + _MALLOC_HEADER_WORDS) % _SIZE_STEP_WORDS
     buffer = np.zeros(word_count, np.uint32)
     buffer[:ROW_COUNT] = word_count, slot_count, HEADER_WORDS + 2 * slot_count
     if row_count:
