@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--output-directory", type=Path, required=True)
         command.add_argument("--client-count", type=int, default=80, help="concurrent users of one load process")
         command.add_argument("--final-read-delay-seconds", type=float, default=0, help="tests the retention")
+        command.add_argument("--audits", action="store_true", help="with --applications: add liars and an auditor")
         command.add_argument("--record-only", action="store_true", help="do not check the record")
     local.add_argument("--commit", default="HEAD", help="empty for the importable package, as without a repository")
     local.add_argument("--ledger", choices=["sqlite", "postgres"], default="postgres")
@@ -96,7 +97,7 @@ def run_main() -> int:
         if options.proxy_url:
             from audit.applications.load import run_application_load  # The SDK takes a second to import.
 
-            asyncio.run(run_application_load(LoadOptions(**values), options.proxy_url))
+            asyncio.run(run_application_load(LoadOptions(**values), options.proxy_url, has_audits=options.audits))
             return 0
         asyncio.run(run_load(LoadOptions(**values)))
     if options.command != "check" and options.record_only:

@@ -22,7 +22,8 @@ def format_toml(value: object) -> str:
 class ConfigurationFile:
     """It replaces the routers' option `--models`, and adds the applications' models."""
 
-    def __init__(self, cluster: Cluster, output_directory: Path) -> None:
+    def __init__(self, cluster: Cluster, output_directory: Path, *, has_audits: bool) -> None:
+        self.has_audits = has_audits
         self.path = output_directory.resolve() / "router.toml"
         self.vocabulary_file = self.path.with_name("scripted.json")
         self.models = json.loads(cluster.model_settings[0])
@@ -33,7 +34,9 @@ class ConfigurationFile:
             node.command += ["--drain-delay-seconds", 2]  # As in deploy/router.toml
 
     def write_prices(self, prices: dict[str, JsonObject]) -> None:
-        settings = {"models": self.models + build_model_entries(self.vocabulary_file, prices)}
+        settings = {
+            "models": self.models + build_model_entries(self.vocabulary_file, prices, has_audits=self.has_audits)
+        }
         if prices:
             settings["priority_wallet_ids"] = ["*"]
         temporary_file = self.path.with_suffix(".new")

@@ -63,10 +63,17 @@ class RouterApi:
         return self.random.choice(self.router_urls)
 
     async def fetch_json(
-        self, path: str, token: str, *, method: str = "GET", body: object = None, idempotency_key: str | None = None
+        self,
+        path: str,
+        token: str,
+        *,
+        method: str = "GET",
+        body: object = None,
+        idempotency_key: str | None = None,
+        headers: dict[str, str] | None = None,
     ) -> tuple[int, JsonObject]:
         """Ask one random router. The status is 0 if it does not answer."""
-        headers = {"Authorization": f"Bearer {token}"}
+        headers = {"Authorization": f"Bearer {token}"} | (headers or {})
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
         try:

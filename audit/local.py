@@ -80,7 +80,7 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
         for node in cluster.nodes:
             node.set_clock_offset(0)
     if options.applications:
-        configuration = ConfigurationFile(cluster, options.output_directory)
+        configuration = ConfigurationFile(cluster, options.output_directory, has_audits=options.audits)
         configuration.write_prices({} if options.upgrade else PRICE_LISTS[0])
     await run_command(*NOBLEFLOW, "compile")
     if options.upgrade:
@@ -94,7 +94,7 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
     end_time, native_loads = time.time() + options.duration, list(loads)
     if options.applications:
         await start_proxy(cluster, options.output_directory)
-        loads.append(await start_load(cluster, options, 0, "--proxy-url", PROXY_URL))
+        loads.append(await start_load(cluster, options, 0, "--proxy-url", PROXY_URL, *["--audits"] * options.audits))
 
     def crash_workers() -> None:
         for load in native_loads:

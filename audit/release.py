@@ -12,7 +12,7 @@ from audit.promises import print_promises
 from audit.report import check_directories
 
 COMMON_OPTIONS = ["--tls", "--applications", "--load-processes", 1, "--client-count", 40, "--record-only"]
-RUNS = {"faults": ["--duration", 170, "--processes", 2], "upgrade": ["--duration", 220, "--upgrade"]}
+RUNS = {"faults": ["--duration", 170, "--processes", 2, "--audits"], "upgrade": ["--duration", 220, "--upgrade"]}
 
 
 def start_command(log_file: Path, *arguments: object) -> subprocess.Popen[bytes]:

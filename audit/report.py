@@ -6,6 +6,7 @@ from pathlib import Path
 from audit.applications.answer_checker import AnswerChecker
 from audit.applications.billing_checker import BillingChecker
 from audit.applications.records import RECORD_FILE_NAME, ApplicationRecord
+from audit.applications.volunteer_checker import VolunteerChecker
 from audit.records import FaultRecord, HostRecord, read_files, read_records
 from audit.safety_checker import SafetyChecker, Verdict
 from audit.timing_checker import TimingChecker
@@ -16,6 +17,7 @@ EXAMPLE_COUNT = 4
 def check_applications(record: ApplicationRecord, faults: FaultRecord, verdict: Verdict) -> Verdict:
     AnswerChecker(record, faults, verdict).check_all()
     BillingChecker(record, faults, verdict).check_all()
+    VolunteerChecker(record, verdict).check_all()
     return verdict
 
 
@@ -43,6 +45,8 @@ def print_applications(record: ApplicationRecord) -> None:
         "resumed_by_hand": sum(answer.is_resumed for call in calls for answer in call.answers),
         "refunded": sum(bool(row["refunded"]) for row in record.ledger_receipts.values()),
         "references": sum(bool(call.reference) for call in calls),
+        "clawbacks": len(record.clawbacks),
+        "liars": dict(Counter(f"{lie}/{record.volunteers[key]['audit_state']}" for key, lie in record.lies.items())),
     }
     print(f"applications={counts}\noutcomes={dict(outcomes)}\nerrors={dict(errors)}\nworkers={dict(misbehavior)}")
 

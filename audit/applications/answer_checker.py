@@ -55,8 +55,8 @@ def is_valid_json(text: str, schema: JsonObject | None) -> bool:
         return False
 
 
-def needs_version_2(call: Call) -> bool:
-    return "tools" in call.body or "response_format" in call.body
+def needs_version_2(body: JsonObject) -> bool:
+    return "tools" in body or "response_format" in body
 
 
 def list_faults(record: FaultRecord, start_time: float, end_time: float, prefix: str = "") -> list[Fault]:
@@ -118,7 +118,7 @@ class AnswerChecker:
             elif attempt.error in LIMIT_REFUSALS:
                 has_limit = LIMIT_REFUSALS[attempt.error] & self.limits[call.key_id].keys()
                 self.require("status", has_limit, call.call_id, **evidence)
-            elif is_early and needs_version_2(call) and attempt.status == 400:
+            elif is_early and needs_version_2(call.body) and attempt.status == 400:
                 self.require("upgrade", attempt.message, call.call_id, **evidence)
             elif attempt.error in (*LOST_ERRORS, "no_replacement", "cancelled", "abandoned"):
                 self.check_failure(call, attempt, evidence)
@@ -200,7 +200,7 @@ class AnswerChecker:
         is_justified &= reason != "length" or end["token_count"] == max_tokens or "max_tokens" not in body
         is_justified &= "journal_lost" not in str(end)
         self.require("end_reason", is_justified, subject, end=end, max_tokens=max_tokens)
-        if reason == "stop" and needs_version_2(call):
+        if reason == "stop" and needs_version_2(body):
             self.require("valid_structure", self.has_valid_structure(body, journal_text), subject, text=journal_text)
         if body["model"] != SCRIPTED_MODEL:
             return

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 from audit.applications.answer_checker import assign_receipts, list_faults
 from audit.applications.records import ApplicationRecord, Call, KeyRecord
+from audit.applications.volunteer_checker import list_reversible_receipts
 from audit.records import FaultRecord, JsonObject
 from audit.safety_checker import (
     DEFAULT_PRICE,
@@ -57,6 +58,7 @@ class BillingChecker:
         self.require = verdict.require
         self.rows = list(record.ledger_receipts.values())
         self.calls = assign_receipts(record)
+        self.reversible_receipts = list_reversible_receipts(record)
         self.rows_by_call: dict[str, list[JsonObject]] = defaultdict(list)
         for row in self.rows:
             if call := self.calls.get(row["receipt"]):
@@ -142,7 +144,10 @@ class BillingChecker:
             if self.require("reservation", row, receipt, call=call.call_id) and call.settlement:
                 is_unchanged = all(row[name] == value for name, value in call.settlement.items() if name != "refunded")
                 self.require("settled_once", is_unchanged, receipt, earlier=call.settlement, final=row)
-        expected = sum(row["charged"] for row in rows if row["receipt"] in received)
+        is_reversed = any(
+            row["receipt"] in received & self.reversible_receipts and row["refunded"] == row["charged"] for row in rows
+        )
+        expected = 0 if is_reversed else sum(row["charged"] for row in rows if row["receipt"] in received)
         is_exact = compute_net_charge(rows) == expected and all(0 <= row["refunded"] <= row["charged"] for row in rows)
         evidence = {"attempts": call.attempts, "has_key": call.has_idempotency_key, "rows": rows}
         faults = list_faults(self.faults, call.attempts[0].start_time, call.attempts[-1].end_time, "router")
@@ -234,5 +239,7 @@ class BillingChecker:
             paid = sum(
                 item["amount"] for item in record.payouts if (item["worker_id"], item["status"]) == (worker_id, "paid")
             )
-            is_exact = account["paid_out"] == paid and 0 <= account["balance"] == earnings - paid
+            is_exact = (
+                account["paid_out"] == paid and 0 <= account["balance"] == earnings - paid - account["clawed_back"]
+            )
             self.require("payouts", is_exact, worker_id, account=account, expected=paid)

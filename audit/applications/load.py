@@ -15,8 +15,9 @@ import openai
 from audit.applications.models import SCRIPTED_FINGERPRINT, SCRIPTED_MODEL, SIMULATED_MODEL
 from audit.applications.records import RECORD_FILE_NAME, ApplicationRecord, BudgetChange, Call, KeyRecord
 from audit.applications.sdk_client import read_response
-from audit.applications.users import SMALL_WALLET_KEY_ID, User
-from audit.applications.workers import FaultyScriptedWorker, ScriptedWorker, WorkerProcess
+from audit.applications.users import PLAIN_KEY_ID, SMALL_WALLET_KEY_ID, User
+from audit.applications.volunteers import CONCURRENT_LIAR_COUNT, INVITED_COUNT, Volunteers
+from audit.applications.workers import FaultyScriptedWorker, ScriptedWorker, create_worker_process
 from audit.commands import read_admin_token
 from audit.http_api import RouterApi
 from audit.load import RECOVERY_TIMEOUT_SECONDS, LoadOptions, read_final_stream
@@ -27,9 +28,10 @@ from audit.worker import SLOT_COUNT, Worker
 BUDGET_STEP = 4000
 SMALL_DEPOSIT = 2500
 LOST_RESPONSE_RATIO = 0.1
-# The key's id, its wallet, its number of users, and its limits. Only the first two exist at cluster version 1.
+# The key's id, its wallet, its number of users, and its limits. Only the first three exist at cluster version 1.
 KEYS = [
-    ("open", "first", 14, {}),
+    ("open", "first", 12, {}),
+    (PLAIN_KEY_ID, "first", 4, {}),
     (SMALL_WALLET_KEY_ID, "small", 4, {}),
     ("budget", "first", 5, {"budget": BUDGET_STEP}),
     ("models", "second", 2, {"models": [SCRIPTED_MODEL]}),
@@ -42,8 +44,11 @@ PROCESS_HONESTY = [True] * 3 + [False] * 2
 
 
 class ApplicationLoad:
-    def __init__(self, options: LoadOptions, proxy_url: str, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self, options: LoadOptions, proxy_url: str, session: aiohttp.ClientSession, *, has_audits: bool
+    ) -> None:
         self.options = options
+        self.has_audits = has_audits
         self.proxy_url = proxy_url
         self.run_id = f"apps{options.seed}"
         self.random = Random(f"{options.seed}/applications")
@@ -51,6 +56,7 @@ class ApplicationLoad:
         self.management_token = json.loads(options.secrets_file.read_text())["management_tokens"][0]
         self.record = ApplicationRecord()
         self.api_keys: dict[str, str] = {}  # One of each wallet.
+        self.volunteers = Volunteers(options, self.record, self.api, self.create_random())
         self.features_event = asyncio.Event()
         self.end_time = 0.0
 
@@ -83,7 +89,7 @@ class ApplicationLoad:
             await self.manage("/wallets", {"wallet_id": wallet.wallet_id, "balance": balance})
         self.end_time = float("inf")
         async with asyncio.TaskGroup() as tasks:
-            worker_tasks = await self.start_workers(tasks)
+            self.worker_tasks = await self.start_workers(tasks)
             await self.wait_for_models()
             self.end_time = time.time() + options.duration
             print(f"load started at {time.time():.1f}", flush=True)
@@ -94,8 +100,10 @@ class ApplicationLoad:
                             self.tasks.create_task(self.run_key(*key))
                         self.tasks.create_task(self.make_deposits(self.record.wallets[-1]))
                         self.tasks.create_task(self.make_payouts())
+                        self.tasks.create_task(self.invite_volunteers(tasks))
                     await self.wait_for_settlements()
-            for task in worker_tasks:
+                    await self.wait_for_audits()
+            for task in self.worker_tasks:
                 task.cancel()
         try:
             await self.record_final_state()
@@ -143,10 +151,11 @@ class ApplicationLoad:
 
     async def run_worker_process(self, record: WorkerRecord, credential: str, index: int) -> None:
         """Odd ones connect only through the proxy."""
-        options = ["--router", ",".join(self.options.worker_urls), "--allow-plaintext"]
+        options = ["--router", ",".join(self.options.worker_urls)]
         if index % 2:
-            options = ["--router", self.proxy_url.replace("http", "ws") + "/v1/worker", "--no-discovery", options[-1]]
-        worker, random = WorkerProcess(record, credential, options, self.options.output_directory), self.create_random()
+            options = ["--router", self.proxy_url.replace("http", "ws") + "/v1/worker", "--no-discovery"]
+        worker = create_worker_process(record, credential, options, self.options.output_directory)
+        random, exits = self.create_random(), self.record.worker_exits
 
         async def wait_for_upgrade() -> int:
             await self.features_event.wait()
@@ -154,10 +163,29 @@ class ApplicationLoad:
             return signal.SIGTERM
 
         if record.is_honest and index:
-            await worker.run_until(wait_for_upgrade(), self.record)
-        while not record.is_honest and time.time() < self.end_time:
-            await worker.run_until(worker.misbehave(random), self.record)
-        await worker.run_until(asyncio.Future(), self.record)
+            await worker.run_until(wait_for_upgrade(), exits)
+        while not record.is_honest:
+            await worker.run_until(worker.misbehave(random, [0.8, 3, 12, 30], self.end_time), exits)
+        await worker.run_until(asyncio.Future(), exits)
+
+    async def invite_volunteers(self, background_tasks: asyncio.TaskGroup) -> None:
+        if not await self.wait_for_features():
+            return
+        body = {"invitation_id": self.run_id, "max_volunteers": INVITED_COUNT, "max_slots": 2 * SLOT_COUNT}
+        invitation = (await self.manage("/invitations", body))["invitation"]
+        if self.has_audits:
+            self.worker_tasks.append(background_tasks.create_task(self.volunteers.run_auditor(self.end_time)))
+            for _ in range(CONCURRENT_LIAR_COUNT):
+                self.worker_tasks.append(background_tasks.create_task(self.volunteers.run_liars(self.end_time)))
+        await self.volunteers.join_in_waves(invitation, self.end_time)
+        self.record.invitation = await self.manage(f"/invitations/{self.run_id}")
+
+    async def wait_for_audits(self) -> None:
+        """`audit show` fails for a worker that has never served an audited model."""
+        worker_ids = [worker.worker_id for worker in self.record.workers]
+        await self.volunteers.record_audits(
+            [worker_id for worker_id in worker_ids if (await self.manage(f"/volunteers/{worker_id}"))["audit_state"]]
+        )
 
     async def wait_for_features(self) -> bool:
         while not self.record.features_time and time.time() < self.end_time:
@@ -259,6 +287,7 @@ class ApplicationLoad:
             key.final = await self.manage(f"/wallets/{key.wallet_id}/keys/{key.key_id}")
         for worker in record.workers:
             record.volunteers[worker.worker_id] = await self.manage(f"/volunteers/{worker.worker_id}")
+        record.clawbacks = (await self.manage("/transfers?kind=clawback&limit=1000"))["transfers"]
         pending, deadline = iter(record.ledger_receipts.items()), time.time() + 60
 
         async def read_pending_streams() -> None:
@@ -269,9 +298,9 @@ class ApplicationLoad:
         await asyncio.gather(*(read_pending_streams() for _ in range(8)))
 
 
-async def run_application_load(options: LoadOptions, proxy_url: str) -> None:
+async def run_application_load(options: LoadOptions, proxy_url: str, *, has_audits: bool) -> None:
     gc.set_threshold(700, 10, 10**6)  # A full collection of the record would stall the users and workers.
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout()
     ) as session:
-        await ApplicationLoad(options, proxy_url, session).run_load()
+        await ApplicationLoad(options, proxy_url, session, has_audits=has_audits).run_load()

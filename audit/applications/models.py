@@ -32,6 +32,7 @@ PRICE_LISTS = [
         {SCRIPTED_MODEL: (5, 333, 6, 33), SIMULATED_MODEL: (2, 0, 3, 99)},
     ]
 ]
+AUDIT = {"sample_ratio": 0.3, "suspension_seconds": 40, "limits": {"max_mean_margin": 0.016, "max_token_margin": 2.0}}
 
 PIECES = [bytes([value]) for value in range(256)] + list(map(bytes, itertools.product(range(32, 127), repeat=2)))
 PIECE_INDEXES = {piece: index for index, piece in enumerate(PIECES)}
@@ -85,7 +86,7 @@ def write_vocabulary(vocabulary_file: Path) -> None:
     vocabulary_file.write_text(json.dumps(vocabulary))
 
 
-def build_model_entries(vocabulary_file: Path, prices: dict[str, JsonObject]) -> list[JsonObject]:
+def build_model_entries(vocabulary_file: Path, prices: dict[str, JsonObject], *, has_audits: bool) -> list[JsonObject]:
     """Without `prices`, the entries have only the fields of release 0.5.0."""
     entries = [
         {"name": SCRIPTED_MODEL, "fingerprint": SCRIPTED_FINGERPRINT, "vocabulary_file": str(vocabulary_file)},
@@ -95,6 +96,8 @@ def build_model_entries(vocabulary_file: Path, prices: dict[str, JsonObject]) ->
         entry |= {"context_tokens": 8192, "default_max_tokens": DEFAULT_MAX_TOKENS}
         if prices:
             entry |= {"price": prices[entry["name"]], "tool_format": {"name": "hermes"}}
+    if prices and has_audits:
+        entries[1]["audit"] = AUDIT
     return entries
 
 

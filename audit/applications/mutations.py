@@ -43,7 +43,7 @@ def list_application_mutations(record: ApplicationRecord, faults: FaultRecord) -
     yield "reservation", row, "key_id", "other"
     yield "settled_once", call.settlement, "charged", row["charged"] - 1
     yield "payee", row, "paid_amount", row["charged"]
-    yield "one_bill", row, "refunded", 1
+    yield "one_bill", row, "refunded", row["charged"]
     second_row = row | {"receipt": "nf_second"}
     yield "one_bill", record, "ledger_receipts", record.ledger_receipts | {"nf_second": second_row}
     yield "cache_scope", record, "cache_scopes", [(call_id, b"same") for call_id, _ in record.cache_scopes]
@@ -87,6 +87,17 @@ def list_application_mutations(record: ApplicationRecord, faults: FaultRecord) -
     yield "earnings", account, "earnings", account["earnings"] + 1
     yield "payouts", account, "paid_out", account["paid_out"] + 1
     yield "payouts", record.payout_repeats[0], "status", "other"
+    yield "invitation", record.invitation, "volunteer_count", record.invitation["volunteer_count"] + 1
+    yield "invitation", next(join for join in record.joins if not join.worker_id), "worker_id", "extra"
+    if record.audits:
+        honest_id = next(worker_id for worker_id in record.audits if worker_id not in record.lies)
+        yield "honest_workers", record.volunteers[honest_id], "audit_state", "suspended"
+        yield "liars", record, "lies", record.lies | {honest_id: "garbage"}
+    for transfer in record.clawbacks[:1]:
+        reversed_row = record.ledger_receipts[transfer["transfer_id"].removeprefix("audit:")]
+        yield "reversal", record, "clawbacks", [transfer, *record.clawbacks]
+        yield "reversal", transfer, "amount", transfer["amount"] + 1
+        yield "reversal", reversed_row, "refunded", 0
     if faults.is_upgrade:
         yield "upgrade", faults, "upgrade_time", 0
         yield "upgrade", call.attempts, 0, Attempt(1, 2, error="connection")

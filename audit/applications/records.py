@@ -75,6 +75,12 @@ class KeyRecord(Struct):
     final: JsonObject = {}
 
 
+class Join(Struct):
+    secret: str
+    worker_id: str
+    error: str
+
+
 class ApplicationRecord(Struct):
     features_time: float = 0  # When the load learned of cluster version 2. It is 0 if it never did.
     calls: list[Call] = []
@@ -86,6 +92,12 @@ class ApplicationRecord(Struct):
     payouts: list[JsonObject] = []
     payout_repeats: list[JsonObject] = []
     volunteers: dict[str, JsonObject] = {}
+    invitation: JsonObject = {}
+    joins: list[Join] = []
+    lies: dict[str, str] = {}  # By worker id
+    audits: dict[str, JsonObject] = {}
+    auditor_faults: dict[str, int] = {}
+    clawbacks: list[JsonObject] = []
     final_streams: dict[str, FinalStream] = {}
     ledger_receipts: dict[str, JsonObject] = {}
     usage_rows: list[JsonObject] = []

@@ -14,6 +14,7 @@ from audit.applications.sdk_client import SdkClient, convert_to_items, convert_t
 from audit.http_api import RouterApi
 from audit.records import JsonObject
 
+PLAIN_KEY_ID = "plain"  # It asks only the simulated model for text, which audits can score.
 SMALL_WALLET_KEY_ID = "small"  # Its requests have no max_tokens, so they reserve in steps.
 
 
@@ -46,6 +47,7 @@ class User:
         random = self.random
         api_name = random.choice(["chat", "chat", "responses", "responses", "native"])
         model = random.choice([SCRIPTED_MODEL, SCRIPTED_MODEL, SIMULATED_MODEL])
+        model = SIMULATED_MODEL if self.key.key_id == PLAIN_KEY_ID else model
         history: list[JsonObject] = []
         previous = Answer()
         for _ in range(random.randint(1, 5)):
@@ -82,10 +84,12 @@ class User:
         """At cluster version 1, a few requests need version 2, and must be refused."""
         random = self.random
         has_features = self.record.features_time or random.random() < 0.1
-        kind = random.choice(["text", "json", "calls"]) if has_features else "text"
+        kind = random.choice(["text", "json", "calls"]) if has_features and self.key.key_id != PLAIN_KEY_ID else "text"
         options: JsonObject = {"max_tokens": random.choice([24, 60, 300, 300, 300])}
         if self.key.key_id == SMALL_WALLET_KEY_ID:
             options = {}
+        elif self.key.key_id == PLAIN_KEY_ID:
+            options = {"max_tokens": 60}
         count = random.choice([3, 10, 25, 50])
         if kind == "json":
             options["response_format"] = RESPONSE_FORMAT

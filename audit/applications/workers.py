@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import time
+from collections.abc import Awaitable
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -14,7 +16,6 @@ from audit.applications.models import (
     digest_conversation,
     get_piece,
 )
-from audit.applications.records import ApplicationRecord
 from audit.commands import NOBLEFLOW
 from audit.faulty_worker import FaultyWorker
 from audit.records import WorkerRecord
@@ -73,20 +74,20 @@ class FaultyScriptedWorker(ScriptedWorker, FaultyWorker):
         return super().choose_token_id(job)
 
 
-class WorkerProcess:
-    """`nobleflow worker --simulate`, of the release that is installed when it starts."""
+@dataclass
+class ProductProcess:
+    """A command of the release that is installed when it starts."""
 
-    def __init__(self, record: WorkerRecord, credential: str, options: list[str], directory: Path) -> None:
-        self.record = record
-        self.environment = os.environ | {"NOBLEFLOW_WORKER_CREDENTIAL": credential, "XDG_CONFIG_HOME": str(directory)}
-        self.command = [*NOBLEFLOW, "worker", "--simulate", "--slots", "12", "--pause-dir", str(directory), *options]
-        self.log_file = directory / f"{record.worker_id}.log"
+    arguments: list[str]
+    environment: dict[str, str]
+    log_file: Path
+    fault_counts: dict[str, int]
 
-    async def run_until(self, fault: "asyncio.Future[int]", record: ApplicationRecord) -> None:
+    async def run_until(self, fault: Awaitable[int], unplanned_exits: list[str]) -> None:
         """Run one process, and end it with the signal that `fault` returns."""
         with self.log_file.open("ab") as log:
             self.process = await asyncio.create_subprocess_exec(
-                *self.command, stdout=log, stderr=log, env=self.environment
+                *NOBLEFLOW, *self.arguments, stdout=log, stderr=log, env=os.environ | self.environment
             )
         try:
             signal_number = await fault
@@ -98,16 +99,24 @@ class WorkerProcess:
                 self.process.kill()
                 await self.process.wait()
             elif self.process.returncode > 0:
-                record.worker_exits.append(f"{self.log_file} exited with code {self.process.returncode}")
+                unplanned_exits.append(f"{self.log_file} exited with code {self.process.returncode}")
 
-    async def misbehave(self, random: Random) -> int:
-        """Pause the process at random, and return the signal that ends it."""
+    async def misbehave(self, random: Random, pause_seconds: list[float], end_time: float) -> int:
+        """Pause the process at random, and return the signal that ends it. After `end_time`, wait for ever."""
         while True:
             await asyncio.sleep(random.uniform(6, 16))
+            if time.time() > end_time:
+                await asyncio.Future()
             fault = random.choice(["crash", "crash", "notice", "sleep", "sleep"])
-            self.record.misbehavior_counts[fault] = self.record.misbehavior_counts.get(fault, 0) + 1
+            self.fault_counts[fault] = self.fault_counts.get(fault, 0) + 1
             if fault != "sleep" or self.process.returncode is not None:
                 return signal.SIGTERM if fault == "notice" else signal.SIGKILL
             self.process.send_signal(signal.SIGSTOP)
-            await asyncio.sleep(random.choice([0.8, 3, 12, 30]))
+            await asyncio.sleep(min(random.choice(pause_seconds), end_time - time.time()))
             self.process.send_signal(signal.SIGCONT)
+
+
+def create_worker_process(record: WorkerRecord, credential: str, options: list[str], directory: Path) -> ProductProcess:
+    arguments = ["worker", "--simulate", "--slots", "12", "--pause-dir", str(directory), *options]
+    environment = {"NOBLEFLOW_WORKER_CREDENTIAL": credential, "XDG_CONFIG_HOME": str(directory)}
+    return ProductProcess(arguments, environment, directory / f"{record.worker_id}.log", record.misbehavior_counts)
