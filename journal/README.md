@@ -125,6 +125,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [llama-server prefill](llama-server-prefill.md) | Chunk sizes, the prompt cache and slots that share a context |
 | [Contexts on llama-server](llama-context-cache.md) | Saving slots for each wallet, a checkpoint that crossed wallets, and extra sequences |
 | [A worker's own llama-server](managed-llama-server.md) | Getting the model from the routers' entry, and what a router may not choose |
+| [Invitations and standing](invitations.md) | An exact limit across crashes, and what a volunteer is told |
+| [Shared credentials](shared-credentials.md) | Proving that two connections are two workers, without clocks |
 | [Volunteers' installation](volunteer-installation.md) | Extras, Windows and pausing |
 | [Reasoning](reasoning.md) | Splitting an answer as llama-server does, without leaving the data plane |
 

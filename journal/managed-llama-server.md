@@ -18,9 +18,25 @@ The same path makes a running worker follow the operator's change of a model. Af
 | Two workers that download at once? | Both write the same bytes at the same offsets. | A lock, which differs by system. |
 | Shared or separate contexts? | Separate. The server reports at most the trained context of a shared one, which would cost slots. So this server has no extra sequences. | |
 
+## The trial with TLS
+
+Two workers joined a cluster with TLS by invitation, and downloaded SmolLM2-135M (138 MiB) over HTTPS. The first download was cut at 50 MiB and resumed there. The second worker served 6 s after its start, without a cut. Four answers of 150 tokens
+each ended whole and were charged 150: through a killed llama-server, a pause, a killed router and a killed worker. The server was back after 4 s, and was gone during the pause and after the worker's SIGKILL.
+
+Ten hostile entries were each refused with an error, and none wrote outside the cache: options that write or read files or run tools, also as a value or with `=`, shell syntax in a template, `../` in the name, a wrong digest, a petabyte, a redirect to `file:`, and a malformed value.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| Over TLS, a worker never got the routers' entries if they were long, and retried for ever. asyncio decrypts one buffer in each pass, and discards the rest at the end of the input. Plaintext tests could not show it. | The trial, with 11 entries | Under TLS, the buffer holds a whole read of the socket. |
+| aiohttp's `trust_env` sent the `default` login of `~/.netrc` to the host that the router named. | Reading, then reproduced | The worker takes only the proxy from the environment. |
+| A download ignored `--tls-ca-file`. | Reading | It trusts that file and the system's authorities. |
+| A failing download printed nothing, because the worker had already said that it waits. | Reading | Each new reason is printed. |
+| A response without a length that ended early, or a damaged partial file, ended the worker and blamed the operator. | Reading | The first is resumed, and the second starts again. |
+| Options beyond the system's limit for a command line were not refused. | Reading | They get an error. |
+
 ## What remains
 
 - llama-server must be installed. The right build depends on the GPU.
 - A resume hashes the file and measures the server again, which takes seconds for a large model.
 - Models in several files, adapters and downloads that need a login are not supported.
-- It ran only on Linux, with a generated model from a loopback server. No download over HTTPS was tested.
+- It ran only on Linux, without a GPU, and with downloads from a loopback server.
