@@ -69,15 +69,16 @@ def test_router_learns_of_its_conversations_on_other_routers_workers(cluster_ver
     assert (count_cached_tokens(cluster, run_turn(cluster, first)) > 0) == is_shared
 
 
-@pytest.mark.parametrize("is_loaded", [False, True])
-def test_turn_on_another_router_hits_only_while_relays_are_cheap(is_loaded):
+@pytest.mark.parametrize(("utilization", "is_hit"), [(0.2, True), (0.5, False)])
+def test_turn_on_another_router_hits_only_while_relays_are_cheap(utilization, is_hit):
     cluster = start_cluster([12, 12, 12], process_count=1, slot_count=4)
-    for _ in range(32 * is_loaded):
+    for _ in range(32):
+        cluster.routers[0].select_process().core.report_cpu_utilization(utilization)
         cluster.open_stream(router=cluster.routers[0], answer_length=200, wallet_id=OTHER_WALLET_ID)
     cluster.advance_time(2)
     first = run_turn(cluster)
     cluster.advance_time(2)
-    assert (count_cached_tokens(cluster, run_turn(cluster, first, router_index=1)) == 0) == is_loaded
+    assert (count_cached_tokens(cluster, run_turn(cluster, first, router_index=1)) > 0) == is_hit
 
 
 def test_another_wallets_equal_prompt_is_placed_and_timed_as_if_nothing_were_cached():

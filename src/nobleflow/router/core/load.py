@@ -7,6 +7,8 @@ from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 _IDLE_STREAM_COUNT = 16
 _BUSY_STREAM_COUNT = 64
 _LOADED_STREAM_COUNT = 256
+SPARE_CPU_UTILIZATION = 0.33
+"""Below it, a cache hit is worth a relay between routers. At the peak a process is above it."""
 SEND_WINDOW_UTILIZATION = 0.65
 """Above it, workers hold tokens for their send windows even while the fleet loses workers."""
 _LONG_TICK_START_UTILIZATION = 0.85

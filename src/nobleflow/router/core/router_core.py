@@ -40,6 +40,7 @@ from nobleflow.router.core.drain import Drain
 from nobleflow.router.core.forwarding import ForwardedBatch, Forwarder
 from nobleflow.router.core.load import (
     SEND_WINDOW_UTILIZATION,
+    SPARE_CPU_UTILIZATION,
     LoadShedder,
     compute_batching_share,
     compute_hold_share,
@@ -386,7 +387,10 @@ class RouterCore:
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
         self._permits.expire_leases(read_at, now)
-        self._sessions.cache_index.send_changes(now, is_loaded=self._ticks.tick_seconds > 0)
+        has_spare_cpu = self._shedder.utilization < SPARE_CPU_UTILIZATION
+        self._sessions.cache_index.send_changes(
+            now, is_loaded=self._ticks.tick_seconds > 0, has_spare_cpu=has_spare_cpu
+        )
         if now >= self._next_stream_check_at:
             self._check_streams(read_at, now)
         if self._drain:

@@ -142,11 +142,11 @@ class CacheIndex:
         while holders and next(iter(holders.values())).added_at < now - MAX_CACHE_ENTRY_AGE_SECONDS:
             holders.popitem(last=False)
 
-    def send_changes(self, now: float, *, is_loaded: bool) -> None:
+    def send_changes(self, now: float, *, is_loaded: bool, has_spare_cpu: bool) -> None:
         """This router's processes get all changes, and another router's get those of its streams.
 
-        With few streams, a load balancer's bound often sends a turn to another router, and a relay costs nothing that
-        is scarce. So the neighbors' routers then get all changes too.
+        With few streams, a load balancer's bound often sends a turn to another router. So while a relay costs nothing
+        that is scarce, the neighbors' routers get all changes too.
         """
         if not (self._unsent_changes or self._unsent_batches) or (is_loaded and now < self._next_sibling_update_at):
             return
@@ -156,7 +156,8 @@ class CacheIndex:
             if not is_same_router(leader_id, local_id):
                 self._unsent_batches.setdefault(leader_id, []).append(change)
         if changes:
-            neighbor_ids = [] if is_loaded else [peer.info.process_id for peer in self._membership.list_neighbors()]
+            neighbors = self._membership.list_neighbors() if has_spare_cpu else []
+            neighbor_ids = [peer.info.process_id for peer in neighbors]
             self._send_to_routers([local_id, *neighbor_ids], [change for _, change in changes])
         if not is_loaded or now >= self._next_other_update_at:
             self._next_other_update_at = now + _OTHER_UPDATE_SECONDS
