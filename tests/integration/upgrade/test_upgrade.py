@@ -16,7 +16,11 @@ from tests.conftest import ClusterFactory
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
 from tests.support.integration.clocks import set_clock_offset
+from tests.support.integration.commands import run_json_command
 from tests.support.integration.probe import Document, Probe, Stream, build_done
+from tests.support.waiting import wait_until
+
+TIMEOUT_SECONDS = 60
 
 
 async def repeat_request(probe: Probe, name: str, case: Document) -> None:
@@ -144,5 +148,13 @@ async def test_data_of_an_earlier_release_opens_whole(
             await cluster.restart(router, disk=disk)
         await cluster.wait_until_ready(cluster.routers)
         await probe.verify_streams(*streams)
+
+        # Finalizing moves the wallets from the ledger's tables to its log.
+        assert (await run_json_command(cluster, "status"))["cluster_version"] == 1
+        await run_json_command(cluster, "upgrade", "finalize", "--force")
+        await wait_until(lambda: "switched to the log" in cluster.ledger_nodes[0].read_log(), TIMEOUT_SECONDS)
+        await asyncio.gather(*(verify_case(probe, *item) for item in expected["cases"].items()))
+        await probe.verify_streams(*streams)
+        await verify_accounts(other_probe, expected["accounts"])
         if release != "0.1.0":
             await verify_stored_prompts(probe, expected["cases"])
