@@ -15,7 +15,6 @@ from tests.support.simulation.worker_scenarios import (
     ServeNoStream,
     count_prompts,
     crash_back_end,
-    list_quarantined_ids,
     replace_long_preparations,
 )
 from tests.support.simulation.worker_scenarios import create_cluster as create_worker_trust_cluster
@@ -52,18 +51,3 @@ def test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_wor
         cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
 
     assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals-1: one token disproves all earlier failures")
-def test_refusals_1_request_on_which_every_generator_fails_quarantines_no_worker():
-    """A failing worker sends an early token on about two thirds of the seeds, and any of those shows the bug."""
-    for seed in range(12):
-        with check_setup():
-            cluster = SimulatedCluster(seed=seed).start(3)
-            for worker in cluster.workers:
-                worker.behavior = [RefuseJobs("failed", "Assign")]
-            client = cluster.open_stream(answer_length=10)
-            cluster.run_until(lambda client=client: client.is_finished)
-            assert client.end.reason == "no_replacement"
-
-        assert not list_quarantined_ids(cluster), f"{seed=}"

@@ -12,7 +12,7 @@ from nobleflow.protocol.worker import MAX_RUN_TOKENS, Accepted, JobRun, Report
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.behaviors import FinishEarly, Misreport, RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.support.simulation.worker_scenarios import list_quarantined_ids, settle_stream
+from tests.support.simulation.worker_scenarios import ATTRACTIVE_PROFILE, list_quarantined_ids, settle_stream
 
 ANSWER_LENGTH = 30
 MAX_TOKENS = 2000
@@ -237,23 +237,33 @@ def test_answer_that_begins_with_control_tokens_is_delivered_whole(
     assert client.token_ids == expected_ids and client.token_times[0] < text_written_at + 0.5
 
 
-class FailBeforeFirstToken(RefuseJobs):
-    """An early token would disprove the other workers' failures."""
-
-    def filter_sent(self, worker, frame):
-        return [replace(frame, runs=[]) if isinstance(frame, Report) else frame]
-
-
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(12))
 def test_request_on_which_every_generator_fails_quarantines_no_worker(seed):
+    """On about two thirds of the seeds, a worker writes an early token before it fails."""
     cluster = SimulatedCluster(seed=seed).start(3)
     for worker in cluster.workers:
-        worker.behavior = [FailBeforeFirstToken("failed", "Assign")]
+        worker.behavior = [RefuseJobs("failed", "Assign")]
     client = cluster.open_stream(answer_length=10)
 
     cluster.run_until(lambda: client.is_finished)
 
-    assert client.end == ("no_replacement", 0) and not list_quarantined_ids(cluster)
+    assert client.end.reason == "no_replacement" and not list_quarantined_ids(cluster)
+
+
+@pytest.mark.parametrize(("answer_length", "token_count"), [(1, 1), (10, 10), (1000, 100)])
+def test_failed_generator_is_quarantined_after_64_tokens_or_a_shorter_answer(answer_length, token_count):
+    cluster = SimulatedCluster().start()
+    failing_worker = cluster.add_worker(router=cluster.routers[0], **ATTRACTIVE_PROFILE)
+    failing_worker.behavior = [RefuseJobs("failed", "Prepare")]
+    cluster.add_worker(router=cluster.routers[0], prefill_tokens_per_second=100)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(
+        router=cluster.routers[0], answer_length=answer_length, max_tokens=MAX_TOKENS, prompt_length=60
+    )
+
+    cluster.run_until(lambda: client.is_finished or len(client.token_ids) > token_count)
+
+    assert list_quarantined_ids(cluster) == [failing_worker.worker_id]
 
 
 @pytest.mark.parametrize(("wallet_count", "is_quarantined"), [(1, False), (2, True)])

@@ -204,8 +204,8 @@ def test_slots_of_quarantined_workers_do_not_enlarge_the_headroom():
         fail_jobs(worker)
     cluster.add_worker(router=cluster.routers[0], slot_count=4, prefill_tokens_per_second=100)
     cluster.advance_time(1)
-    first_client = cluster.open_stream(router=cluster.routers[0], answer_length=ANSWER_LENGTH, prompt_length=60)
-    cluster.run_until(lambda: first_client.token_ids, step_seconds=0.05)
+    first_client = cluster.open_stream(router=cluster.routers[0], answer_length=200, prompt_length=60)
+    cluster.run_until(lambda: len(first_client.token_ids) > 80, step_seconds=0.05)
     assert all(any(list_quarantine_causes(cluster, worker)) for worker in cluster.workers[:3])
 
     assert len(run_stream(cluster).token_ids) == ANSWER_LENGTH

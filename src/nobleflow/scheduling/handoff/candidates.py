@@ -156,7 +156,7 @@ class Candidates:
         elif refusal == "harmful":
             self.attempts.record_harm(job.worker_id, self._stream.next_offset, is_excusable=has_written)
         elif refusal == "failed":
-            self.attempts.record_generator_failure(job.worker_id)
+            self.attempts.record_generator_failure(job.worker_id, self._stream.next_offset)
         elif refusal != "preempted":
             self.attempts.record_failure(job.worker_id)
         if job.condition == "invalid" and refusal is None:

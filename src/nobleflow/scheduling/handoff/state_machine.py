@@ -198,6 +198,8 @@ class Handoff:
             primary.send_stop(is_completed=is_completed and primary.has_written and primary.condition != "invalid")
             if primary.has_written:
                 penalties.record_last_writer(attempts, primary.worker_id, stream.request.wallet_id, now)
+                if primary.condition == "healthy":
+                    penalties.record_successful_end(attempts, stream.next_offset, now)
         self._last_writer, self._primary = primary, None
 
     def list_refusing_workers(self) -> tuple[str, ...]:
@@ -424,8 +426,8 @@ class Handoff:
 
     def _schedule_checks(self, state: State, now: float, *, is_steady: bool) -> None:
         """Most streams have nothing to decide between their events. See journal/cpu-per-request.md."""
-        candidates, primary = self._candidates, self._primary
-        self.has_timeouts = self.standby.job is not None or candidates.attempts.awaits_progress
+        candidates, primary, attempts = self._candidates, self._primary, self._candidates.attempts
+        self.has_timeouts = self.standby.job is not None or attempts.awaits_progress or attempts.has_generator_failures
         self.deadline, self.quiet_until = inf, -inf
         if is_steady:
             if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:

@@ -10,7 +10,7 @@ _MAX_PARALLEL_FAILURES = 256
 _MIN_AGREEING_WORKERS = 2
 _MAX_AGREEING_WORKERS = 4
 _HARMLESS_TOKEN_COUNT = 64
-"""This many tokens disprove the earlier reports of harm. A request may crash each worker after its first tokens."""
+"""This many tokens disprove earlier reports of harm or failure. A request may fail everywhere after a few tokens."""
 EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 """A prompt can make the model itself produce these."""
 
@@ -35,8 +35,8 @@ class FailedAttempts:
         """Since the stream's last token."""
         self._prompt_refusals: dict[str, int] = {}
         """The prompt token count of each worker that called the prompt invalid."""
-        self._generator_failures: list[str] = []
-        """The workers that answered `failed` since the stream's last token, and wrote none."""
+        self._generator_failures: dict[str, int] = {}
+        """The stream's offset when each of these workers answered `failed` without having written a token."""
         self.suspects: dict[str, str] = {}
         """By worker id, a failure that the prompt and the sampling can also cause on a correct worker."""
         self._empty_outputs: dict[str, str] = {}
@@ -62,6 +62,10 @@ class FailedAttempts:
         return bool(self._failed_worker_ids)
 
     @property
+    def has_generator_failures(self) -> bool:
+        return bool(self._generator_failures)
+
+    @property
     def has_evidence(self) -> bool:
         """Whether any worker has blamed the request."""
         return bool(self._prompt_refusals or self._empty_outputs or self.harmed_worker_ids)
@@ -85,9 +89,15 @@ class FailedAttempts:
         self.record_failure(worker_id)
         self._prompt_refusals[worker_id] = prompt_token_count
 
-    def record_generator_failure(self, worker_id: str) -> None:
+    def record_generator_failure(self, worker_id: str, offset: int) -> None:
         self.record_failure(worker_id)
-        self._generator_failures.append(worker_id)
+        self._generator_failures[worker_id] = offset
+
+    def pop_generator_failures(self, max_offset: int) -> list[str]:
+        worker_ids = [worker_id for worker_id, offset in self._generator_failures.items() if offset <= max_offset]
+        for worker_id in worker_ids:
+            del self._generator_failures[worker_id]
+        return worker_ids
 
     def record_harm(self, worker_id: str, offset: int, *, is_excusable: bool) -> None:
         self.record_failure(worker_id)
@@ -138,7 +148,7 @@ class FailedAttempts:
         """
         if offset >= self._harm_offset + _HARMLESS_TOKEN_COUNT:
             self.harmed_worker_ids.clear()
-        causes = dict.fromkeys(self._generator_failures, "failed")
+        causes = dict.fromkeys(self.pop_generator_failures(offset - _HARMLESS_TOKEN_COUNT), "failed")
         if len(self._prompt_refusals) == 1:
             causes |= dict.fromkeys(self._prompt_refusals, "false_refusal")
         agreeing_count = self._proven_empty_count if is_writer_proven else self._count_empty_answers()
@@ -146,7 +156,7 @@ class FailedAttempts:
             for worker_id in self._list_empty_answer_worker_ids():
                 del self.suspects[worker_id]
         self._proven_empty_count = 0
-        for failures in (self._failed_worker_ids, self._prompt_refusals, self._generator_failures, self._empty_outputs):
+        for failures in (self._failed_worker_ids, self._prompt_refusals, self._empty_outputs):
             failures.clear()
         return causes
 

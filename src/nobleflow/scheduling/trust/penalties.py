@@ -54,6 +54,11 @@ class Penalties:
         if attempts.harmed_worker_ids and (attempts.is_harm_confirmed or not token_count):
             self.crash_limiter.record_request(request, list(attempts.harmed_worker_ids), now)
 
+    def record_successful_end(self, attempts: FailedAttempts, token_count: int, now: float) -> None:
+        """The stream's last worker has not failed, so even a few tokens disprove the earlier failures."""
+        for worker_id in attempts.pop_generator_failures(token_count - 1):
+            self._start_quarantine(worker_id, "failed", now)
+
     def record_last_writer(self, attempts: FailedAttempts, writer_id: str, wallet_id: str, now: float) -> None:
         """`writer_id` wrote tokens where the suspects failed.
 
