@@ -8,7 +8,6 @@ from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.cluster.behaviors import RefuseJobs
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import (
     LONG_PROMPT_LENGTH,
