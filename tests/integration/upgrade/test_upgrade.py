@@ -16,7 +16,6 @@ from tests.conftest import ClusterFactory
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
 from tests.support.integration.clocks import set_clock_offset
-from tests.support.integration.commands import run_json_command
 from tests.support.integration.probe import Document, Probe, Stream, build_done
 from tests.support.waiting import wait_until
 
@@ -99,6 +98,18 @@ async def verify_stored_prompts(probe: Probe, cases: Document) -> None:
         assert response.document["usage"]["input_tokens"] > case["document"]["usage"]["input_tokens"] + 30, name
 
 
+async def finalize_upgrade(probe: Probe) -> None:
+    """A router refuses that until all others have answered it, which may take a moment after their restart."""
+    token = probe.cluster.admin_token
+    assert (await probe.get_document("/admin/status", token=token))["cluster_version"] == 1
+
+    async def is_finalized() -> bool:
+        return (await probe.send_request("POST", "/admin/upgrade/finalize", token=token)).status == 200
+
+    await wait_until(is_finalized, TIMEOUT_SECONDS, interval_seconds=0.2)
+    await wait_until(lambda: "switched to the log" in probe.cluster.ledger_nodes[0].read_log(), TIMEOUT_SECONDS)
+
+
 @pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 async def test_data_of_an_earlier_release_opens_whole(
@@ -150,9 +161,7 @@ async def test_data_of_an_earlier_release_opens_whole(
         await probe.verify_streams(*streams)
 
         # Finalizing moves the wallets from the ledger's tables to its log.
-        assert (await run_json_command(cluster, "status"))["cluster_version"] == 1
-        await run_json_command(cluster, "upgrade", "finalize", "--force")
-        await wait_until(lambda: "switched to the log" in cluster.ledger_nodes[0].read_log(), TIMEOUT_SECONDS)
+        await finalize_upgrade(probe)
         await asyncio.gather(*(verify_case(probe, *item) for item in expected["cases"].items()))
         await probe.verify_streams(*streams)
         await verify_accounts(other_probe, expected["accounts"])
