@@ -175,6 +175,7 @@ class FaultRecord(Struct):
     failures: list[str] = []
     ledger_node_count: int = 1
     price_changes: list[tuple[float, dict[str, JsonObject]]] = []  # When each list was written to the routers' file.
+    has_wrong_clocks: bool = False  # Reports select by the date, and a step of the clock refills a rate.
     is_upgrade: bool = False
     upgrade_time: float = 0  # When the upgrade was complete.
 

@@ -281,7 +281,7 @@ class SafetyChecker:
             balance = wallet.deposited - sum(row["charged"] - row["refunded"] for row in rows)
             is_exact = (final.get("balance"), final.get("reserved")) == (balance, 0)
             self.require("balance", is_exact, wallet_id, expected_balance=balance, final=final)
-            if usage := host.usage.get(wallet_id):
+            if (usage := host.usage.get(wallet_id)) and not (self.faults and self.faults.has_wrong_clocks):
                 sums = {name: sum(row[name] for row in rows) for name in USAGE_SUMS} | {"request_count": len(rows)}
                 self.require("usage", sums.items() <= usage.items(), wallet_id, usage=usage, expected=sums)
             for sample in filter(None, [*wallet.samples, final]):

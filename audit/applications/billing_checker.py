@@ -73,7 +73,8 @@ class BillingChecker:
         for key in self.record.keys:
             self.check_key(key)
         self.check_wallets()
-        self.check_usage()
+        if not self.faults.has_wrong_clocks:
+            self.check_usage()
         self.check_volunteers()
 
     def list_possible_prices(self, call: Call) -> list[JsonObject]:
@@ -173,6 +174,8 @@ class BillingChecker:
                 is_refused = any(attempt.error == "model_not_allowed" for attempt in call.attempts)
                 is_right = not is_refused if is_allowed else not self.rows_by_call[call.call_id]
                 self.require("allowed_models", is_right, call.call_id, attempts=call.attempts)
+        if self.faults.has_wrong_clocks:
+            return
         if limit := key.limits.get("requests_per_minute"):
             uses = [
                 (call.attempts[0].start_time, call.attempts[-1].end_time, 1)

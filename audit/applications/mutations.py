@@ -98,6 +98,8 @@ def list_application_mutations(record: ApplicationRecord, faults: FaultRecord) -
         yield "reversal", record, "clawbacks", [transfer, *record.clawbacks]
         yield "reversal", transfer, "amount", transfer["amount"] + 1
         yield "reversal", reversed_row, "refunded", 0
+        kept_row = row | {"paid_worker_id": transfer["account_id"], "paid_amount": 1}
+        yield "reversal", record.ledger_receipts, row["receipt"], kept_row
     if faults.is_upgrade:
         yield "upgrade", faults, "upgrade_time", 0
         yield "upgrade", call.attempts, 0, Attempt(1, 2, error="connection")

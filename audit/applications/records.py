@@ -95,6 +95,7 @@ class ApplicationRecord(Struct):
     invitation: JsonObject = {}
     joins: list[Join] = []
     lies: dict[str, str] = {}  # By worker id
+    garbage_times: dict[str, float] = {}  # From then on, that worker writes only garbage.
     audits: dict[str, JsonObject] = {}
     auditor_faults: dict[str, int] = {}
     clawbacks: list[JsonObject] = []

@@ -89,7 +89,7 @@ class User:
         if self.key.key_id == SMALL_WALLET_KEY_ID:
             options = {}
         elif self.key.key_id == PLAIN_KEY_ID:
-            options = {"max_tokens": 60}
+            options = {"max_tokens": random.choice([20, 20, 60, 400])}
         count = random.choice([3, 10, 25, 50])
         if kind == "json":
             options["response_format"] = RESPONSE_FORMAT

@@ -1,5 +1,6 @@
 """Checks invitations, the verdicts of audits, and the money that those move. See docs/audits.md."""
 
+import math
 from collections import defaultdict
 
 from audit.applications.answer_checker import assign_receipts, needs_version_2
@@ -63,10 +64,16 @@ class VolunteerChecker:
         if total or account["clawed_back"]:
             self.require("reversal", account["clawed_back"] == total, worker_id, account=account, expected=total)
         reversed_calls = [self.calls[transfer["transfer_id"].removeprefix("audit:")] for transfer in transfers]
-        first_time = min((call.settlement_time for call in reversed_calls if call.settlement_time), default=None)
-        for row in unused_rows.values() if first_time else []:
-            is_earlier = self.calls[row["receipt"]].attempts[0].start_time < first_time
-            self.require("reversal", is_earlier, worker_id, kept_row=row, first_reversed_time=first_time)
+        first_time = min((call.settlement_time for call in reversed_calls if call.settlement_time), default=math.inf)
+        garbage_time = self.record.garbage_times.get(worker_id, math.inf)
+        for row in unused_rows.values() if account["audit_state"] == "convicted" else []:
+            call = self.calls[row["receipt"]]
+            assigned_time = self.record.final_streams[row["receipt"]].details["assignments"][-1]["assigned_at"]
+            if not call.attempts[0].start_time < assigned_time < call.attempts[-1].end_time:  # A clock is wrong.
+                assigned_time = call.attempts[0].start_time
+            is_earlier = assigned_time < min(first_time, garbage_time)
+            times = {"assigned": assigned_time, "first_reversed": first_time, "garbage": garbage_time}
+            self.require("reversal", is_earlier, worker_id, times=times, kept_row=row)
 
     def check_liar(self, worker_id: str, account: JsonObject, rows: list[JsonObject]) -> None:
         """One that only ever wrote garbage gets no payout, and loses all its pay after two scored answers."""

@@ -61,6 +61,8 @@ class Volunteers:
             for lie in ["", "garbage"] if kind == "late" else [kind]:
                 options = ["--router", ",".join(self.options.worker_urls), *["--simulated-lie", lie] * bool(lie)]
                 process = create_worker_process(worker, credential, options, self.options.output_directory)
+                if lie == "garbage":
+                    self.record.garbage_times[worker_id] = time.time()
                 lifetime_seconds = min(LIFETIME_SECONDS, end_time - time.time())
                 await process.run_until(asyncio.sleep(lifetime_seconds, signal.SIGKILL), [])
 
