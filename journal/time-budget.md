@@ -157,3 +157,7 @@ last router was the one whose machine sent half of its load's packets through th
 - **Prefill** is two thirds of a typical stall in the storm, and four fifths in the burst. Only more standbys shorten it.
 
 So a valid run needs either dedicated machines, or routers and a load generator that are about half as expensive.
+
+## Before the release
+**The question:** with a cheaper ledger service, and takeovers by the follower with more headroom, do the rejections and the killed router's stalls meet their targets with default settings?
+Both depend on 64 router processes and their connections to the ledger, so the set-up is again the one above.
