@@ -1,6 +1,6 @@
 """Measures what one request costs the routers of a simulated cluster, apart from its tokens.
 
-    python -m benchmarks.request_cost [--unit bytecodes|calls|microseconds] [--functions 40]
+    python -m benchmarks.request_cost [--unit bytecodes|calls|microseconds] [--functions 40] [--audit-ratio 0.01]
 
 Three processes each get 1/64 of the peak. A second run has as many streams but no requests, and is subtracted.
 The counts depend only on the seed and the Python version. Sockets, TLS and the ledger's client are not included.
@@ -16,6 +16,13 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
+from msgspec.structs import replace
+
+from nobleflow.ledger.audits import rules as audit_rules
+from nobleflow.localcluster.config import SIMULATED_LIMITS
+from nobleflow.protocol.audits import ModelAudit
+from nobleflow.protocol.generation import AUDITABLE, SIMULATED_MODEL
+from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.steady_load import STREAMS_PER_WORKER, SteadyLoad
 
@@ -69,7 +76,11 @@ def measure_load(options, has_requests):
     """Return the meter's totals and the load's counts."""
     logging.disable()
     gc.disable()
-    cluster = SimulatedCluster(seed=options.seed, router_count=ROUTER_COUNT).start()
+    audit = ModelAudit(options.audit_ratio, SIMULATED_LIMITS) if options.audit_ratio else None
+    config = CoreConfig(models=(replace(SIMULATED_MODEL, audit=audit),))
+    cluster = SimulatedCluster(seed=options.seed, router_count=ROUTER_COUNT, config=config).start()
+    cluster.worker_capabilities = (AUDITABLE,)
+    audit_rules.PROBATION_PASS_COUNT = 0  # As in a fleet that has been audited for a while.
     load, meter = SteadyLoad(cluster), Meter(options.unit)
     load.add_workers(WORKER_COUNT)
     if has_requests:
@@ -93,6 +104,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--batch-seconds", type=float, default=0, help="requests arrive together at this interval")
+    parser.add_argument("--audit-ratio", type=float, default=0, help="without the auditor's reads")
     parser.add_argument("--functions", type=int, default=0, help="how many of the most expensive ones to list")
     options = parser.parse_args()
     with ProcessPoolExecutor(2) as executor:
