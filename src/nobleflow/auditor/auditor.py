@@ -122,7 +122,7 @@ class Auditor:
             await reverse_streams(self._ledger, audit)
             for sample in audit.samples:
                 await self._record_verdict(audit, RecordVerdict(audit.worker_id, sample.receipt, "reversed"))
-        elif audit.is_reinstatement_due(self._ledger.get_receipt_time()):
+        elif audit.state == "suspended" and not audit.samples:  # The ledger decides whether it is due.
             reinstatement = ReinstateWorker(audit.worker_id, audit.suspension_count)
             self._log_change(audit, *(await self._ledger.execute(reinstatement, LEDGER_TIMEOUT_SECONDS)).audits)
 

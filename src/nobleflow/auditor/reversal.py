@@ -17,12 +17,13 @@ logger = logging.getLogger(__name__)
 async def reverse_streams(ledger: LedgerClient, audit: WorkerAudit) -> None:
     """Cover the samples of `audit`, which include every stream that settled after the conviction.
 
-    The convicting sample also stands for the earlier failure, and for all paid streams since the last pass.
+    The convicting sample also stands for the earlier failure, and for all paid streams after the last passed one.
     """
     worker_id, receipts = audit.worker_id, {sample.receipt for sample in audit.samples}
     if audit.failed_receipts[-1] in receipts:
         receipts.update(audit.failed_receipts)
         search = ListReceipts(limit=PAGE_SIZE, worker_id=worker_id, since=audit.unverified_since)
+        search.min_audit_sequence = audit.verified_sequence + 1
         while True:
             page = (await ledger.execute(search, SCAN_TIMEOUT_SECONDS)).receipts
             await _reverse_receipts(ledger, worker_id, page)

@@ -70,6 +70,10 @@ class Sample(Struct, array_like=True, gc=False):
     """The worker's `AuditedPay.earned` after this stream."""
     is_enforced: bool
     is_refusal: bool
+    sequence: int = 0
+    """The worker's `AuditedPay.sequence` after this stream."""
+    later_since: int = 0
+    """No receipt with a later sequence has an earlier time."""
 
 
 class MarginPool(Struct, array_like=True, frozen=True, gc=False):
@@ -94,9 +98,13 @@ class WorkerAudit(Struct, array_like=True, gc=False):
     suspended_until: int = 0
     """0 unless the worker is suspended or convicted."""
     unverified_since: int = 0
-    """A conviction reverses the streams that were created from this time on."""
+    """No receipt after `verified_sequence` has an earlier time. It only shortens the search for them."""
     passed_earnings: list[int] = []
     """`Sample.earned` of the last passes, whose pay is still withheld."""
+    verified_sequence: int = 0
+    """A conviction reverses the streams with a later sequence."""
+    suspension_deadline: int = 0
+    """In the ledger's running time, which advances by minutes. It ends the suspension if the date has stepped back."""
 
     @property
     def is_convicted(self) -> bool:
@@ -108,8 +116,9 @@ class WorkerAudit(Struct, array_like=True, gc=False):
             return "convicted" if self.is_convicted else "suspended"
         return "probation" if self.pass_count < PROBATION_PASS_COUNT else "trusted"
 
-    def is_reinstatement_due(self, unix_time: float) -> bool:
-        return self.state == "suspended" and not self.samples and unix_time >= self.suspended_until
+    def is_reinstatement_due(self, unix_time: float, running_seconds: int) -> bool:
+        is_over = unix_time >= self.suspended_until or running_seconds > self.suspension_deadline
+        return self.state == "suspended" and not self.samples and is_over
 
 
 class AuditedPay(Struct, array_like=True, gc=False):
@@ -119,6 +128,9 @@ class AuditedPay(Struct, array_like=True, gc=False):
     released: int = 0
     """The part that may be paid out, or that was clawed back."""
     earned_at: int = 0
+    """In the ledger's running time."""
+    sequence: int = 0
+    """Numbers those streams in the order of their settlements."""
 
 
 class AuditBacklog(Struct, gc=False):

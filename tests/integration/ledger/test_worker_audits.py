@@ -45,7 +45,8 @@ MODEL = replace(SIMULATED_MODEL, audit=ModelAudit(0.01, AuditLimits(0.016, 2.0, 
 class Fleet:
     """Settles streams as routers do, and implements the auditor's RouterClient."""
 
-    def __init__(self, ledger, monkeypatch):
+    def __init__(self, ledger, database, monkeypatch):
+        self.advance_running_time = database.advance_running_time
         self.ledger, self.model, self.streams = ledger, MODEL, {}
         self._offset_seconds = 0
         monkeypatch.setattr(ledger, "get_receipt_time", self.get_time)
@@ -113,9 +114,9 @@ class Fleet:
 
 
 @pytest.fixture
-async def fleet(ledger, monkeypatch):
+async def fleet(ledger, database, monkeypatch):
     await ledger.create_wallets(["bob"], BALANCE)
-    yield Fleet(ledger, monkeypatch)
+    yield Fleet(ledger, database, monkeypatch)
     assert (await ledger.execute(protocol.Audit())).violations == []
 
 
@@ -162,19 +163,23 @@ async def test_payout_lags_by_five_passes_and_an_idle_week_releases_the_rest(fle
     await fleet.ledger.execute(protocol.WithdrawEarnings("payout", "ann", "second", 3 * TOKEN_COUNT))
 
     fleet.advance_time(IDLE_RELEASE_SECONDS)
+    assert (await fleet.get_account("ann")).withheld == 5 * TOKEN_COUNT, "a wrong date must release nothing"
+    await fleet.advance_running_time(IDLE_RELEASE_SECONDS)
 
     assert (await fleet.get_account("ann")).withheld == 0
     await fleet.answer("ann")
     assert (await fleet.get_account("ann")).withheld == TOKEN_COUNT
 
 
-async def test_one_failure_suspends_for_a_time_and_costs_nothing_once_passes_clear_it(fleet):
+@pytest.mark.parametrize("date_step_seconds", [3600, -3600])
+async def test_one_failure_suspends_for_a_time_and_costs_nothing_once_passes_clear_it(fleet, date_step_seconds):
     streams = await fleet.answer("ann", is_lie=True)
     await fleet.run_audits()
     await fleet.run_audits()
     assert (await fleet.get_account("ann")).audit_state == "suspended"
 
-    fleet.advance_time(IDLE_RELEASE_SECONDS)
+    fleet.advance_time(date_step_seconds)
+    await fleet.advance_running_time(0 if date_step_seconds > 0 else IDLE_RELEASE_SECONDS)
     await fleet.run_audits()
 
     revocations = await fleet.ledger.execute(protocol.ListRevocations())
@@ -235,8 +240,27 @@ async def test_conviction_reverses_the_streams_since_the_last_pass_once_despite_
     assert (account.audit_state, account.clawed_back, account.withheld) == ("convicted", 60, 50)
     assert (await fleet.ledger.get_wallets(["bob"]))[0].balance == BALANCE - PROBATION_PASS_COUNT * TOKEN_COUNT
     fleet.advance_time(IDLE_RELEASE_SECONDS)
+    await fleet.advance_running_time(IDLE_RELEASE_SECONDS)
     await fleet.run_audits()
     assert await fleet.get_account("liar") == account
+
+
+@pytest.mark.parametrize("is_pass_pending", [False, True])
+async def test_conviction_follows_the_order_of_settlements_and_not_the_dates(fleet, is_pass_pending):
+    """The lies have earlier times than the last pass, as long streams do, and all streams after a step of the date."""
+    await fleet.pass_audits("liar", PROBATION_PASS_COUNT)
+    honest_streams = await fleet.answer("liar") + await fleet.answer("liar", is_drawn=True)
+    if not is_pass_pending:
+        await fleet.run_audits()
+    fleet.advance_time(-5000)
+    lies = await fleet.answer("liar", 2, is_lie=True)
+    fleet.advance_time(2500)
+    lies += await fleet.answer("liar", 2, is_lie=True, is_drawn=True)
+
+    await fleet.run_audits()
+
+    assert await fleet.list_refunds(honest_streams + lies) == [0] * 2 + [TOKEN_COUNT] * 4
+    assert (await fleet.get_account("liar")).clawed_back == 4 * TOKEN_COUNT
 
 
 async def test_uncalibrated_model_only_reports(fleet, caplog):
@@ -249,6 +273,17 @@ async def test_uncalibrated_model_only_reports(fleet, caplog):
     account, audit = await fleet.get_account("liar"), await fleet.get_audit("liar")
     assert (account.balance, account.withheld, audit.suspension_count, audit.samples) == (30, 0, 0, [])
     assert await fleet.list_refunds(streams) == [0] * 3
+
+
+async def test_reported_failures_release_no_pay_of_a_calibrated_model(fleet):
+    await fleet.pass_audits("liar", 1)
+    fleet.model = replace(MODEL, audit=ModelAudit())
+    await fleet.answer("liar", PROBATION_PASS_COUNT, is_lie=True)
+
+    await fleet.run_audits()
+
+    account = await fleet.get_account("liar")
+    assert (account.audit_state, account.withheld) == ("trusted", TOKEN_COUNT)
 
 
 async def test_streams_of_several_workers_are_read_at_once_and_scored_one_at_a_time(fleet, monkeypatch):

@@ -9,6 +9,7 @@ from msgspec import msgpack
 from nobleflow.ledger.audits.withheld_pay import get_withheld_amount, release_pay
 from nobleflow.ledger.metadata.revocation_rules import revoke_subject
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, decode_receipt
+from nobleflow.ledger.wallets.expiry_rules import RUNNING_TIME_STEP_SECONDS
 from nobleflow.ledger.wallets.reservation_rules import settle_receipt
 from nobleflow.protocol.audits import PROBATION_PASS_COUNT, AuditedPay, MarginPool, Sample, SettledAnswer, WorkerAudit
 from nobleflow.protocol.identifiers import get_segment_time
@@ -38,8 +39,8 @@ def settle_audited_receipt(state: LedgerState, operation: Settle, answer: Settle
     if record is None or result.status != "settled" or not state.has_log:
         return result
     if was_open:
-        if answer.audit.is_enforced and record.worker_id and record.paid:
-            _withhold_pay(state, record.worker_id, record.paid)
+        if answer.audit.is_enforced and record.worker_id and operation.worker_token_count:
+            record.audit_sequence = _withhold_pay(state, record.worker_id, record.paid)
         for worker_id in answer.worker_ids:
             _consider_sample(state, worker_id, operation.receipt, record, answer)
     # A repeat gets the same answer, because no sample is scored before its router has journaled this one.
@@ -48,26 +49,41 @@ def settle_audited_receipt(state: LedgerState, operation: Settle, answer: Settle
     return result
 
 
-def _withhold_pay(state: LedgerState, worker_id: str, amount: int) -> None:
+def _withhold_pay(state: LedgerState, worker_id: str, amount: int) -> int:
+    """Return the stream's sequence."""
     withheld = get_withheld_amount(state, worker_id)
     pay = state.changes.audited_pay[worker_id] = state.audited_pay.setdefault(worker_id, AuditedPay())
-    pay.earned, pay.released, pay.earned_at = pay.earned + amount, pay.earned - withheld, int(state.receipt_time)
+    pay.earned, pay.released, pay.earned_at = pay.earned + amount, pay.earned - withheld, state.totals.running_seconds
+    pay.sequence += 1
+    return pay.sequence
 
 
 def _consider_sample(
     state: LedgerState, worker_id: str, receipt: str, record: ReceiptRecord, answer: SettledAnswer
 ) -> None:
-    created_at = record.created_at or get_segment_time(record.receipt)
+    receipt_time = get_segment_time(record.receipt)
     if (audit := state.audits.get(worker_id)) is None:
-        audit = state.audits[worker_id] = WorkerAudit(worker_id, unverified_since=created_at)
-    if created_at < audit.unverified_since and not audit.passed_earnings:  # Streams settle out of order.
-        audit.unverified_since, state.changes.audits[worker_id] = created_at, audit
+        audit = state.audits[worker_id] = WorkerAudit(worker_id, unverified_since=receipt_time)
+        state.changes.audits[worker_id] = audit
+    if receipt_time < audit.unverified_since:  # Streams settle in another order than that of their times.
+        audit.unverified_since, state.changes.audits[worker_id] = receipt_time, audit
+    for sample in audit.samples:
+        if receipt_time < sample.later_since:
+            sample.later_since, state.changes.audits[worker_id] = receipt_time, audit
     if _needs_sample(audit, answer):
-        earned = pay.earned if (pay := state.audited_pay.get(worker_id)) else 0
-        times = created_at, int(state.receipt_time)
-        audit.samples.append(
-            Sample(receipt, record.model or "", *times, earned, answer.audit.is_enforced, answer.is_refusal)
+        pay = state.audited_pay.get(worker_id) or AuditedPay()
+        sample = Sample(
+            receipt,
+            record.model or "",
+            created_at=record.created_at or receipt_time,
+            settled_at=int(state.receipt_time),
+            earned=pay.earned,
+            is_enforced=answer.audit.is_enforced,
+            is_refusal=answer.is_refusal,
+            sequence=pay.sequence,
+            later_since=receipt_time,
         )
+        audit.samples.append(sample)
         state.changes.audits[worker_id] = audit
 
 
@@ -90,8 +106,10 @@ def record_verdict(state: LedgerState, operation: RecordVerdict) -> WorkerAuditL
         audit.pool = operation.pool
         if operation.outcome == "failed":
             _record_failure(state, audit, sample, operation.suspension_seconds)
-        elif operation.outcome in ("passed", "reported"):
+        elif operation.outcome == "passed":
             _record_pass(state, audit, sample)
+        elif operation.outcome == "reported" and not audit.failed_receipts:
+            audit.pass_count += 1  # It shortens the probation, but releases no pay of a calibrated model.
         if operation.outcome != "failed" or not audit.is_convicted:
             audit.samples.remove(sample)
     return _list_audits([audit])
@@ -103,6 +121,7 @@ def _record_failure(state: LedgerState, audit: WorkerAudit, sample: Sample, susp
     if not audit.suspended_until:
         audit.suspension_count += 1
         audit.suspended_until = int(state.receipt_time) + suspension_seconds
+        audit.suspension_deadline = state.totals.running_seconds + suspension_seconds + RUNNING_TIME_STEP_SECONDS
         revoke_subject(state, f"suspension:{audit.worker_id}:{audit.suspension_count}")
 
 
@@ -111,7 +130,8 @@ def _record_pass(state: LedgerState, audit: WorkerAudit, sample: Sample) -> None
     if audit.failed_receipts and (audit.suspended_until or audit.pass_count < CLEARING_PASS_COUNT):
         return
     audit.failed_receipts.clear()
-    audit.unverified_since = max(audit.unverified_since, sample.created_at + 1)
+    if sample.sequence >= audit.verified_sequence:
+        audit.verified_sequence, audit.unverified_since = sample.sequence, sample.later_since
     audit.passed_earnings.append(sample.earned)
     if len(audit.passed_earnings) > PAYOUT_LAG_PASS_COUNT:
         release_pay(state, audit.worker_id, audit.passed_earnings.pop(0))
@@ -120,7 +140,7 @@ def _record_pass(state: LedgerState, audit: WorkerAudit, sample: Sample) -> None
 def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAuditList | OperationError:
     if (audit := state.audits.get(worker_id := operation.worker_id)) is None:
         return OperationError("not_found", f"{worker_id=} has never served an audited model")
-    is_due = operation.is_pardon or audit.is_reinstatement_due(state.receipt_time)
+    is_due = operation.is_pardon or audit.is_reinstatement_due(state.receipt_time, state.totals.running_seconds)
     if is_due and operation.suspension_count == audit.suspension_count:
         state.changes.audits[worker_id] = audit
         if audit.suspended_until:
@@ -128,7 +148,7 @@ def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAu
             revoke_subject(state, f"reinstatement:{worker_id}:{audit.suspension_count}")
         if operation.is_pardon:
             audit.samples, audit.failed_receipts, audit.pool = [], [], MarginPool()
-            audit.unverified_since = int(state.receipt_time)
+            audit.verified_sequence = (state.audited_pay.get(worker_id) or AuditedPay()).sequence
             release_pay(state, worker_id)
     return _list_audits([audit])
 

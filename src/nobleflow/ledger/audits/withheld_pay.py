@@ -3,7 +3,7 @@
 from nobleflow.ledger.state import LedgerState
 
 IDLE_RELEASE_SECONDS = 7 * 24 * 3600
-"""No later audit follows the last answers of a volunteer who has left."""
+"""Of running time. No later audit follows the last answers of a volunteer who has left."""
 
 
 def get_withheld_amount(state: LedgerState, worker_id: str) -> int:
@@ -11,7 +11,7 @@ def get_withheld_amount(state: LedgerState, worker_id: str) -> int:
         return 0
     audit = state.audits.get(worker_id)
     is_in_doubt = audit is not None and bool(audit.samples or audit.failed_receipts)
-    is_idle = state.receipt_time >= pay.earned_at + IDLE_RELEASE_SECONDS
+    is_idle = state.totals.running_seconds >= pay.earned_at + IDLE_RELEASE_SECONDS
     return 0 if is_idle and not is_in_doubt else pay.earned - pay.released
 
 

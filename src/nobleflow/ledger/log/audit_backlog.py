@@ -7,6 +7,7 @@ from zlib import crc32
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.audit_rows import decode_audit
 from nobleflow.ledger.log.storage import LogStorage
+from nobleflow.ledger.state import StateKeys
 from nobleflow.protocol.audits import AuditBacklog, WorkerAudit
 from nobleflow.protocol.ledger import ListDueAudits, WorkerAuditList
 
@@ -15,6 +16,7 @@ _STATE_RANKS = {"convicted": 0, "suspended": 0, "probation": 1, "trusted": 2}
 
 async def list_due_audits(log: LogStorage, operation: ListDueAudits) -> WorkerAuditList:
     backlog, now = AuditBacklog(), time.time()
+    running_seconds = await log.run_transaction(StateKeys(), lambda state: state.totals.running_seconds)
     due_audits: list[WorkerAudit] = []
     async for _, rows in log.scan_prefix(layout.AUDIT_PREFIX):
         # A row without a receipt has neither a sample nor a failure.
@@ -27,7 +29,7 @@ async def list_due_audits(log: LogStorage, operation: ListDueAudits) -> WorkerAu
                 backlog.oldest_sample_seconds = max(backlog.oldest_sample_seconds, age_seconds)
             has_work = any(sample.model in operation.models for sample in audit.samples)
             is_in_shard = crc32(audit.worker_id.encode()) % operation.shard_count == operation.shard_index
-            if is_in_shard and (has_work or audit.is_reinstatement_due(now)):
+            if is_in_shard and (has_work or audit.is_reinstatement_due(now, running_seconds)):
                 due_audits.append(audit)
         due_audits = heapq.nsmallest(operation.limit, due_audits, _get_rank)
     return WorkerAuditList(due_audits, backlog)

@@ -3,14 +3,14 @@
 import heapq
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Sequence
-from time import time as get_unix_time
+from functools import partial
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import UndoLog
 from nobleflow.ledger.log.storage import SCAN_PAGE_COUNT, LogStorage
 from nobleflow.ledger.log.usage_sums import get_list_time
 from nobleflow.ledger.rules import apply_operation, collect_keys
-from nobleflow.ledger.state import PARTITION_SECONDS, LedgerState, ReceiptRecord, get_partition_range, get_time_bound
+from nobleflow.ledger.state import PARTITION_SECONDS, ReceiptRecord, get_partition_range, get_time_bound
 from nobleflow.ledger.storage.interface import MAX_LIST_DELAY_SECONDS, RECEIPT_COLUMNS, Query
 from nobleflow.ledger.wallets.self_dealing import CANCELLED_END_REASONS, select_suspicious_pairs
 from nobleflow.protocol.ledger import (
@@ -79,6 +79,7 @@ async def list_page_receipts(
                     and operation.wallet_id in (None, record.wallet_id)
                     and operation.worker_id in (None, record.worker_id)
                     and operation.key_id in (None, record.key_id)
+                    and record.audit_sequence >= operation.min_audit_sequence
                     and entry[0] >= operation.since
                     and (before is None or entry[:2] < before)
                 ):
@@ -111,12 +112,7 @@ async def list_worker_accounts(log: LogStorage, operation: ListWorkerAccounts, t
     async for _, rows in log.scan_prefix(layout.EARNINGS_PREFIX):
         worker_ids = heapq.nsmallest(operation.limit, {*worker_ids, *(key.decode() for key in rows if key > after)})
     query = GetWorkerAccounts(worker_ids)
-
-    def read_accounts(state: LedgerState) -> Result:
-        state.receipt_time = get_unix_time()  # Withheld pay expires.
-        return apply_operation(state, query)
-
-    return await log.run_transaction(collect_keys([query]), read_accounts)
+    return await log.run_transaction(collect_keys([query]), partial(apply_operation, operation=query))
 
 
 async def list_self_dealing(log: LogStorage, operation: ListSelfDealing) -> SelfDealingReport:

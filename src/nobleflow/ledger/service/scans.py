@@ -152,7 +152,7 @@ async def _list_receipts(storage: LedgerStorage, operation: ListReceipts) -> Rec
             0
         ]
 
-    rows = await read_page(operation.since, "receipt DESC")
+    rows = () if operation.min_audit_sequence else await read_page(operation.since, "receipt DESC")
     if len(rows) == operation.limit:
         rows = await read_page(min(row[0] for row in rows), "list_time DESC, receipt DESC")
     entries = [(row[0], row[1], ReceiptRecord(*row[1:])) for row in map(tuple, rows)]
