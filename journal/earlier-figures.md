@@ -106,7 +106,75 @@ clients and workers on six other machines, each of two or three cores. One zone 
 | 3 ms | 1.93 / 2.35 | 99.9% | 291 | 0 |
 | 20 ms | 1.83 / 2.87 | 100% | 318 | 0 |
 
-## Commits of the manual's other figures
+## Other figures of 0.3.0
 
 Side paths: 0f90719, and 2b64cd6 for the empty disk. CPU against Dynamo: 5bc6e81. The storm against Dynamo: ec40791. Router failures and
 the restart of all routers: 2b64cd6.
+
+### Router failures
+
+`router-stalls` at scale 0.02, with five lightly loaded routers on one machine. Each cell has the p99 stall of three runs,
+over 130 to 1,000 streams each. The clients hedge as ours do. A client that does not hedge waits for its idle timeout after a
+pause or a power loss.
+
+| Fault | Stall p99, s |
+|---|---|
+| None | 0.28, 0.27, 0.28 |
+| A router is killed | 0.61, 0.60, 0.61 |
+| A router pauses | 1.75, 1.79, 1.92 |
+| One-way partition | 1.46, 1.62, 1.65 |
+| One router is cut off | 1.62, 1.80, 1.62 |
+| Nearly half are cut off | 2.48, 2.33, 2.55 |
+| Drain | 0.30, 0.50, 0.39 |
+
+In `storm-with-partition`, nearly half of nine routers are cut off during a storm, and the clients do not hedge. Three runs
+[on a busy machine](failover-phases.md) had a p99 stall of 5.4, 4.1 and 5.5 s. Most of it is those clients' retries at random routers.
+
+When one of three zones silently loses power (`storm-with-zone-loss` at scale 0.06, nine routers), its streams stalled for 2.4 s at p99 with
+3 ms between zones, and for 2.9 s with 20 ms, in [one run each](earlier-figures.md#the-loss-of-a-zone).
+
+### Restart of all routers
+
+```sh
+nobleflow bench workloads/full-restart.toml --tls --scale 0.0235 --server-cpus 5-7
+```
+
+Three routers with about 430 streams each are killed, and start 2 s later. On three machines the p99 stall was 5.0, 5.2 and
+5.6 s, the downtime included. When the routers share their CPUs with other work, it can reach 7 s. That cluster is 70 s old. Clusters
+that had run for 6 to 11 minutes, with more open segments, [stalled for 5.6 and 6.8 s](reconnect-storms.md#an-old-log) on a busy machine.
+
+### Side paths
+
+`python -m benchmarks.side_paths resume prompts empty-disk handshakes`, one run. **Gap** is the effect on other users: the
+longest wait between two of their tokens.
+
+| Operation | Takes | Gap, ms |
+|---|---|---|
+| None | | 31 |
+| Read a finished stream of 600; 32,000; 130,000 tokens | 4; 58; 230 ms | 25 |
+| The same through the Responses API, which always starts at the first token | 7; 131; 614 ms | 59 |
+| Read 48 streams of 32,000 tokens at once; through the Responses API | 0.7; 2.5 s | 44 |
+| Accept a prompt of 32,000 tokens; 48 of them at once | 25; 606 ms | 40 |
+| Copy 10,000 finished streams to a router with an empty disk | 5.5 s | 30 |
+| Answer 3,000 TLS handshakes at once | 1.2 to 1.4 s | 96, against 83 without them |
+
+### Other routers
+
+One client reads 1,200 plaintext Chat Completions streams at 40 tokens/s from each system, which has four cores of a 32-core
+machine. Every event has one token, so Nobleflow runs with a tick of 20 ms instead of 50. Its figure includes
+three PostgreSQL ledger nodes, which take 7 µs.
+
+| System | µs per token, three rounds | Series |
+|---|---|---|
+| Nobleflow | 41.7, 37.1, 45.8 | Alternating with Dynamo, while other work ran on other cores |
+| Dynamo with migration, without its etcd | 71.8, 70.5, 75.6 | |
+| sglang-router | 28.8, 31.5, 31.1 | Another series, in which Dynamo took 74 to 77 |
+| nginx | 25.5, 24.9, 25.3 | The same |
+
+`benchmarks.peers.storm` gives Nobleflow and Dynamo the same requests and 450 workers, of which a tenth vanish. Over
+seeds 101 to 104 on a 32-core machine, in plaintext ([method and more seeds](peer-comparison.md#stalls-with-valid-runs-of-dynamo)):
+
+| System | Affected streams | Their stall p50 / p99, s | Unaffected streams' stall p99, s |
+|---|---|---|---|
+| Nobleflow on Python 3.11 | 377 | 0.55 / 1.33 | 0.25 |
+| Dynamo | 354 | 1.60 / 7.86 | 1.59 |

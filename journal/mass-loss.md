@@ -58,3 +58,16 @@ lost share of the pool, to 3.6 s at a half, and let a handoff accept only that t
 
 It also quadrupled the relayed streams. The first and last rows show the noise: other random draws move a p99 of 1,000 streams by 0.5 s. So half of the fleet costs about 5 s, and not reliably less.
 An assignment of all of a pool's handoffs at once, 0.2 s after the loss, might gain more. It was not built.
+
+## On real processes
+
+`nobleflow bench workloads/half-lost.toml --tls --scale 0.04 --routers 4` at c9f3b663, on 11 cores of a quiet machine, with the new seeds 4101 to 4103. All three runs were valid, and had no violation.
+
+| | Stall p50 / p99 / longest, s | Streams | Unaffected p99, s |
+|---|---|---|---|
+| 4101 | 2.53 / 4.30 / 5.44 | 677 | 1.05 |
+| 4102 | 2.25 / 4.13 / 4.68 | 616 | 0.97 |
+| 4103 | 2.45 / 4.36 / 4.83 | 645 | 1.06 |
+
+**That meets the aim of 5 s,** on a fleet of twice the simulated size. No affected stream was interrupted. The unaffected streams' p99 is four times the simulated one, which we have not explained.
+The rejections and the first tokens of these runs were not kept.

@@ -88,7 +88,14 @@ At 5b653c5, in turn on one quiet machine and with one token per event: 33.8, 43.
 The medians' ratio is 0.51, and single rounds gave 0.44 to 0.59. Release 0.1.0 had taken 57.2, 69.6 and 64.0 against 74.1, 75.1 and 77.0,
 and 42.8, 39.3 and 36.7 with its defaults of three tokens per event.
 
+## Release 0.6.0
+At f04e40aa, alternately on a quiet 32-core machine: 37.6, 36.9 and 38.4 µs against Dynamo's 76.4, 77.7 and 76.7, or **0.49, 0.47 and 0.50.** The aim of 0.5 is just met, and the goal of 0.33 is not.
+The comparison forbids several tokens in one event, which is where most of 0.6.0's other gains come from. Dynamo's cores were 80 to 88% busy, and it delivered 41,000 to 46,000 of the 48,000 tokens/s.
+
+The storm ran at 530ef16b, with three valid runs of each system. [The manual](../docs/performance.md#other-routers) has its figures. Nobleflow made 29 handoffs away from workers that were not dropped, and Dynamo none.
+
 ## What failed
+- The storm's comparison twice did not start, because Dynamo's workers run our simulated generator, and that had gained an import. `install` now gives them the `worker` extra, and imports both programs.
 - With `/v1/completions` and a 1 s timeout, 19 of 92 requests failed in prefill. Dynamo's HTTP layer has a second timeout
   of twice the setting, and only its chat route counts an empty output as activity.
 - Each Dynamo worker starts a thread per usable CPU, whatever its thread settings say. Three fleets never became ready,
