@@ -102,6 +102,20 @@ async def test_false_refusals_suspend_their_workers_until_a_pardon_and_the_retry
     await liars[0].connect(cluster.routers[0])
 
 
+async def test_refusal_that_an_auditor_cannot_check_is_not_held_against_a_worker(start_probe):
+    """An honest worker's context can exceed the entry's, and a request can fail for another reason than its prompt."""
+    probe = await start_probe(router_options=ROUTER_OPTIONS)
+    accepting, refusing = workers = [await probe.add_scripted_worker(capabilities=(AUDITABLE,)) for _ in range(2)]
+    accepting.prompt_token_count, refusing.refusal = MODEL.context_tokens, "invalid_request"
+    stream = probe.create_stream(20)
+
+    assert await stream.wait_for_end() == build_done(0, "invalid_prompt")
+
+    await probe.wait_for_settlement(stream.receipt)
+    audits = await probe.cluster.ledger_client.execute(GetWorkerAudits([worker.worker_id for worker in workers]))
+    assert audits.audits == []
+
+
 async def test_sampled_prompt_is_only_for_the_auditor_and_is_deleted_with_its_response(start_probe):
     probe = await start_probe(router_options=ROUTER_OPTIONS, worker_count=1, worker_options=FAST_WORKER)
     cluster, body = probe.cluster, {"model": MODEL.name, "input": "A secret.", "max_output_tokens": 60}

@@ -207,6 +207,8 @@ class JobReport(JobMessage, tag="s_report"):
     """The registry's process or its links were late, so the job's commands and answers may have been late too."""
     cached_token_count: int = 0
     """The prompt's leading tokens that the worker says it did not prefill."""
+    is_refused_by_registry: bool = False
+    """The worker accepted a prompt that is too long for the registry's entry of the model."""
 
 
 class RelayRuns(RelayMessage, tag="s_runs"):

@@ -131,7 +131,7 @@ class End(StreamRecord, tag=6):
     has_stop_token: bool = False
     """The last worker reported that the model ended the answer."""
     refusing_worker_ids: tuple[str, ...] = ()
-    """The workers on whose word a stream of an audited model ends as `invalid_prompt`."""
+    """If a stream of an audited model ends as `invalid_prompt`, the workers that themselves gave that reason."""
 
 
 REVOKED_EPOCHS_CLUSTER_VERSION = 2

@@ -152,7 +152,8 @@ class Candidates:
         job.mark_failure_recorded()
         self._has_worker_failure |= job.condition != "detached" and refusal != "preempted"
         if job.report and refusal in ("invalid_prompt", "invalid_request"):
-            self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count)
+            is_auditable = refusal == "invalid_prompt" and not job.report.is_refused_by_registry
+            self.attempts.record_prompt_refusal(job.worker_id, job.report.prompt_token_count, is_auditable=is_auditable)
         elif refusal == "harmful":
             self.attempts.record_harm(job.worker_id, self._stream.next_offset, is_excusable=has_written)
         elif refusal == "failed":

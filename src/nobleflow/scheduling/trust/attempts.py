@@ -17,6 +17,7 @@ EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 
 class FailedAttempts:
     __slots__ = (
+        "_auditable_refusal_ids",
         "_empty_outputs",
         "_excused_worker_ids",
         "_failed_worker_ids",
@@ -35,6 +36,7 @@ class FailedAttempts:
         """Since the stream's last token."""
         self._prompt_refusals: dict[str, int] = {}
         """The prompt token count of each worker that called the prompt invalid."""
+        self._auditable_refusal_ids: tuple[str, ...] = ()
         self._generator_failures: dict[str, int] = {}
         """The stream's offset when each of these workers answered `failed` without having written a token."""
         self.suspects: dict[str, str] = {}
@@ -85,8 +87,11 @@ class FailedAttempts:
     def exclude_worker(self, worker_id: str) -> None:
         self.excluded_worker_ids[worker_id] = None
 
-    def record_prompt_refusal(self, worker_id: str, prompt_token_count: int) -> None:
+    def record_prompt_refusal(self, worker_id: str, prompt_token_count: int, *, is_auditable: bool = False) -> None:
+        """`is_auditable`: the worker itself says that the prompt is malformed or too long for the model."""
         self.record_failure(worker_id)
+        if is_auditable:
+            self._auditable_refusal_ids += (worker_id,)
         self._prompt_refusals[worker_id] = prompt_token_count
 
     def record_generator_failure(self, worker_id: str, offset: int) -> None:
@@ -161,7 +166,7 @@ class FailedAttempts:
         return causes
 
     def list_refusing_workers(self) -> tuple[str, ...]:
-        return tuple(self._prompt_refusals)
+        return tuple(worker_id for worker_id in self._prompt_refusals if worker_id in self._auditable_refusal_ids)
 
     def list_lasting_exclusions(self) -> list[str]:
         harmed_ids = (id_ for id_ in self.harmed_worker_ids if id_ not in self._excused_worker_ids)

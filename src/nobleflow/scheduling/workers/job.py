@@ -30,6 +30,7 @@ class Job:
     is_preparing: bool = False
     """The worker has sent `Preparing` before accepting it."""
     is_accepted: bool = False
+    is_refused_by_registry: bool = False
     holds_slot: bool = True
     decodes: bool = False
     """It was told to generate before it has an epoch."""

@@ -134,6 +134,7 @@ class JobTable:
             self._connection.secret_id if job.is_restored else "",
             self._context.outbox.has_recent_delay(now),
             job.cached_token_count,
+            job.is_refused_by_registry,
         )
         job.lease.send_renewal(self._context.outbox, report, now)
 

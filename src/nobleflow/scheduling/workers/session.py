@@ -151,6 +151,7 @@ class WorkerSession:
             return
         if accepted.prompt_token_count >= self.pool.model.context_tokens:
             # The worker's own context may be larger than the model's entry allows.
+            job.is_refused_by_registry = True
             self.receive_refused(Refused(accepted.receipt, "invalid_prompt", accepted.prompt_token_count), now)
             return
         self.detector.expect_first_step(now)
