@@ -58,7 +58,7 @@ class RowChanges(msgspec.Struct, array_like=True):
             self.names, self.keys, self.values = (msgspec.Raw(join_items(*pair).data) for pair in pairs)
 
     def list_columns(self) -> list[Items]:
-        return [Items(bytearray(column)) for column in (self.names, self.keys, self.values)]
+        return [Items(memoryview(column)) for column in (self.names, self.keys, self.values)]
 
 
 class Batch(msgspec.Struct, array_like=True):
@@ -246,7 +246,7 @@ class PageCache:
         """Return False if the batches do not continue the chain."""
         batches = [(LogHead(*row[:2]), *_read_batch(*row)) for row in rows.batches]
         changes = [item for _, batch, _ in batches for item in (batch.puts, batch.appends)]
-        columns = (Items(bytearray(item.names)) for item in changes)
+        columns = (Items(memoryview(item.names)) for item in changes)
         yield from self.load_pages(name for names in columns if not self._rows.has_pages(names) for name in names)
         for sequence, (head, batch, byte_count) in enumerate(batches, first_sequence):
             is_start = is_empty and sequence == first_sequence

@@ -23,7 +23,7 @@ class Items(Sequence[bytes]):
 
     __slots__ = "_count", "_header_bytes", "_items", "data"
 
-    def __init__(self, data: bytearray) -> None:
+    def __init__(self, data: bytearray | memoryview) -> None:
         self.data = data
         self._header_bytes = {ARRAY16: 3, ARRAY32: 5}.get(data[0], 1)
         self._count = int.from_bytes(data[1 : self._header_bytes]) if self._header_bytes > 1 else data[0] & 0xF
@@ -45,7 +45,8 @@ class Items(Sequence[bytes]):
         return self._items[index]
 
     def get_array(self) -> Bytes:
-        return np.frombuffer(self.data, np.uint8)
+        """The kernels accept only a writable array."""
+        return np.frombuffer(self.data if isinstance(self.data, bytearray) else bytearray(self.data), np.uint8)
 
     def get_body(self) -> memoryview:
         return memoryview(self.data)[self._header_bytes :]

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from itertools import chain, compress, filterfalse
-from operator import attrgetter
+from operator import attrgetter, not_
 from typing import TypeVar
 
 from nobleflow.ledger.log import layout
@@ -229,7 +229,10 @@ class LogTransaction:
         """Leave only the rows of tables in `state.changes`."""
         changes = self.state.changes
         new_records = list(changes.new_receipts.values())
-        closed_records = [record for record in changes.settled_receipts if record.receipt not in self._table_receipts]
+        closed_records, changes.settled_receipts = changes.settled_receipts, []
+        if self._table_receipts:
+            changes.settled_receipts = [record for record in closed_records if record.receipt in self._table_receipts]
+            closed_records = [record for record in closed_records if record.receipt not in self._table_receipts]
         records = [*new_records, *changes.extended_receipts, *closed_records]
         for record in records:
             if not 0 <= record.paid <= record.charged <= record.reserved:
@@ -254,11 +257,12 @@ class LogTransaction:
         yield from store_usage_sums(
             self._cache, self.batch, chain(new_records, closed_records), changes.receipt_refunds
         )
-        changes.settled_receipts = [row for row in changes.settled_receipts if row.receipt in self._table_receipts]
         changes.wallets, changes.new_receipts, changes.payments, changes.handoff_counts = {}, {}, {}, {}
         changes.keys, changes.extended_receipts = {}, []
 
     def _mark_retries(self, groups: set[KeyBinding]) -> Steps[None]:
+        if not groups:
+            return
         sorted_groups = sorted(groups, key=get_group_time)
         values = yield from self.read_values(locations := layout.locate_retry_marks(sorted_groups))
         marks = [get_group_time(group).to_bytes(4) for group in sorted_groups]
@@ -267,6 +271,8 @@ class LogTransaction:
         )
 
     def _index_keys(self, records: Sequence[ReceiptRecord]) -> Steps[None]:
+        if not records:
+            return
         bindings = [(record.wallet_id, record.key_digest or b"") for record in records]
         if new_bindings := list(filterfalse(self._key_hashes.__contains__, bindings)):
             self._key_hashes.update(zip(new_bindings, layout.hash_bindings(new_bindings), strict=True))
@@ -291,16 +297,15 @@ class LogTransaction:
             self.batch.puts.add_rows(Locations(names, keys), compacted_values)
 
     def _index_wallets(self, records: Sequence[ReceiptRecord]) -> Steps[None]:
+        if not records:
+            return
         # Repeats are rare in a wallet with one open stream, so its row is not read.
         wallets = self.state.wallets
-        locations, entries = layout.build_list_entries(
-            [row for row in records if wallets[row.wallet_id].open_count < 2]
-        )
+        are_busy = [wallets[record.wallet_id].open_count > 1 for record in records]
+        locations, entries = layout.build_list_entries(list(compress(records, map(not_, are_busy))))
         yield from self._cache.load_pages(locations.names)
         self.batch.appends.add_rows(locations, entries)
-        locations, entries = layout.build_list_entries(
-            [row for row in records if wallets[row.wallet_id].open_count > 1]
-        )
+        locations, entries = layout.build_list_entries(list(compress(records, are_busy)))
         row_entries: defaultdict[tuple[bytes, bytes], list[bytes]] = defaultdict(list)
         for name, key, entry in dict.fromkeys(zip(*locations, entries, strict=True)):
             row_entries[name, key].append(entry)

@@ -302,6 +302,9 @@ class LedgerService:
 
     async def _pause_links(self, deadline: float) -> None:
         """Read the requests that arrive until `deadline` in one wake-up. See journal/cpu-per-request.md."""
+        if deadline < time.monotonic() + 2 * READ_SECONDS:
+            await asyncio.sleep(0)
+            return
         links = [session.link for session in self._sessions]
         for link in links:
             link.set_reading(False)

@@ -47,12 +47,12 @@ def reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
     # The stored answer comes before every check: the key may have been revoked or rebound, or the receipt expired.
     record = state.receipts.get(receipt)
     if record is None:
-        if (
-            get_segment_time(receipt) < state.totals.expired_before
-            or format_segment_subject(receipt) in state.revocation_subjects
+        revoked = state.revocation_subjects
+        if get_segment_time(receipt) < state.totals.expired_before or (
+            revoked and format_segment_subject(receipt) in revoked
         ):
             return ReserveResult("too_old")  # Both conditions are permanent, so this answer needs no row.
-        if retry := get_reservation_retry(operation):
+        if operation.keyless_attempt and (retry := get_reservation_retry(operation)):
             record_retry(state, retry)
         record = _decide_reservation(state, operation, receipt)
         add_receipt(state, record)
@@ -70,8 +70,8 @@ def reserve_credits(state: LedgerState, operation: Reserve) -> ReserveResult:
 
 def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) -> ReceiptRecord:
     wallet_id = operation.wallet_id
-    wallet = state.wallets.get(wallet_id)
-    if wallet is None or format_key_subject(wallet_id, operation.key_id) in state.revocation_subjects:
+    wallet, revoked = state.wallets.get(wallet_id), state.revocation_subjects
+    if wallet is None or (revoked and format_key_subject(wallet_id, operation.key_id) in revoked):
         return ReceiptRecord(receipt, wallet_id, "unauthorized")
 
     key_digest = None if operation.idempotency_key is None else compute_key_digest(operation.idempotency_key)
