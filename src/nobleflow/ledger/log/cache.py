@@ -16,14 +16,8 @@ import msgspec
 
 from nobleflow.ledger.log.items import Items, join_items, pack_items
 from nobleflow.ledger.log.layout import Locations
-from nobleflow.ledger.log.page_tree import (
-    LOAD_PAGE_COUNT,
-    PageTree,
-    TreeChanges,
-    compress_payload,
-    decompress_payload,
-    load_log_rows,
-)
+from nobleflow.ledger.log.page_codec import compress_page, compress_payload, decompress_page, decompress_payload
+from nobleflow.ledger.log.page_tree import LOAD_PAGE_COUNT, PageTree, TreeChanges, load_log_rows
 from nobleflow.ledger.log.row_store import RowStore
 from nobleflow.ledger.state import LogChanges, LogHead, LogKeys, LogRows, Steps
 from nobleflow.ledger.storage.interface import DamageRecord, StorageUnavailableError
@@ -176,7 +170,7 @@ class PageCache:
             stored_pages = (yield from self.tree.load_pages(stored_names)) if stored_names else {}
             for name in chunk:
                 sequence, payload = stored_pages.get(name, (0, b""))
-                self._rows.load_page(name, decompress_payload(payload))
+                self._rows.load_page(name, decompress_page(payload))
                 self.pages[name] = _Page(sequence)
                 self._max_stored_sequence = max(self._max_stored_sequence, sequence)
                 self._mark_clean(name)
@@ -215,7 +209,7 @@ class PageCache:
             if name not in batch.cleared_names:
                 content = self._rows.encode_page(name)
                 credit -= len(content) + PAGE_COST_BYTES
-                pages.append((name, self.head.sequence, compress_payload(content)))
+                pages.append((name, self.head.sequence, compress_page(name, content)))
                 batch.flushed_names.append(name)
         tree_changes = yield from self.tree.prepare_changes(self.head, pages)
         payload = compress_payload(batch_content := _encode(batch))

@@ -9,8 +9,8 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple, NoReturn
 
 import msgspec
-import zstandard
 
+from nobleflow.ledger.log.page_codec import compress_payload, decompress_payload
 from nobleflow.ledger.state import LogHead, LogKeys, LogRows, StateKeys, Steps
 from nobleflow.ledger.storage.interface import DamageRecord, StorageUnavailableError
 
@@ -26,8 +26,6 @@ Node = dict[bytes, int]
 StoredPage = tuple[bytes, int, bytes]
 """A name, a sequence and a payload."""
 
-compress_payload = zstandard.ZstdCompressor(level=1, write_checksum=True).compress
-_decompress = zstandard.ZstdDecompressor().decompress
 _encode_node = msgspec.msgpack.Encoder().encode
 _decode_node = msgspec.msgpack.Decoder(Node).decode
 
@@ -152,10 +150,3 @@ def load_log_rows(keys: LogKeys) -> Steps[LogRows]:
     rows = (yield StateKeys(log=keys)).log
     assert rows is not None
     return rows
-
-
-def decompress_payload(payload: bytes) -> bytes:
-    try:
-        return payload and _decompress(payload)
-    except zstandard.ZstdError as error:
-        raise StorageUnavailableError(f"both copies of a page are damaged; restore a backup: {error}") from error

@@ -312,3 +312,58 @@ def compute_checksums(data: Bytes, table: Integers, checksums: Integers) -> None
         for position in range(bounds[2 * index], bounds[2 * index + 1]):
             remainder = table[(remainder ^ get_item(data, position)) & 0xFF] ^ remainder >> 8
         checksums[index] = remainder ^ 0xFFFFFFFF
+
+
+@compile_helper
+def _read_value_headers(data: Bytes, position: int) -> tuple[int, int]:
+    """The item at `position` holds an array. Return the start of its elements, and their number."""
+    position += 1 + (1 << get_item(data, position) - BIN8)
+    if data[position] < ARRAY16:
+        return position + 1, get_item(data, position) & 0xF
+    return _read_length(data, position, 2 << (get_item(data, position) & 1))
+
+
+@compile_kernel
+def count_columns(content: Bytes) -> int:
+    """Each value of the page is an array. Return the cells in each row, or 0 if the arrays differ in length."""
+    position, row_count = _read_length(content, 0, 4)
+    column_count = 0
+    for _ in range(row_count):
+        start, length = _read_length(content, position, 1 << get_item(content, position) - BIN8)
+        _, element_count = _read_value_headers(content, start + length)
+        if column_count != 0 and column_count != element_count + 2:
+            return 0
+        start, length = _read_length(content, start + length, 1 << get_item(content, start + length) - BIN8)
+        position, column_count = start + length, element_count + 2
+    return column_count
+
+
+@compile_kernel
+def transpose_page(content: Bytes, column_ends: Integers, is_inverse: bool) -> bytearray:
+    """Order the cells by column and set `column_ends`, or order them by row again.
+
+    The cells of a row are its key, the headers of its value, and each element of that.
+    """
+    position, row_count = _read_length(content, 0, 4)
+    column_count = len(column_ends)
+    outer_count, inner_count = (column_count, row_count) if is_inverse else (row_count, column_count)
+    bounds = np.full(outer_count * inner_count + 1, position, np.int64)
+    for outer in range(outer_count):
+        for inner in range(inner_count):
+            if (outer if is_inverse else inner) == 1:
+                position, _ = _read_value_headers(content, position)
+            else:
+                _, position = _skip_element(content, position)
+            bounds[outer * inner_count + inner + 1] = position
+    if position != len(content):
+        raise ValueError("the cells must fill the page")
+    output = np.empty(len(content), np.uint8)
+    position = _write_header(output, 0, MAP32, 4, row_count)
+    for inner in range(inner_count):
+        for index in range(inner, len(bounds) - 1, inner_count):
+            for source in range(bounds[index], bounds[index + 1]):
+                output[position] = content[source]
+                position += 1
+        if not is_inverse:
+            column_ends[inner] = position
+    return copy_to_bytearray(output)

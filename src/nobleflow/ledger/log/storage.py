@@ -18,7 +18,8 @@ from nobleflow.ledger.log.cache import (
     decode_page,
 )
 from nobleflow.ledger.log.imports import IMPORT_SELECTIONS, import_rows
-from nobleflow.ledger.log.page_tree import PageTree, decompress_payload, load_log_rows
+from nobleflow.ledger.log.page_codec import decompress_page
+from nobleflow.ledger.log.page_tree import PageTree, load_log_rows
 from nobleflow.ledger.log.transaction import LogTransaction, select_table_keys
 from nobleflow.ledger.state import LedgerState, LogHead, LogKeys, LogRows, ReceiptRecord, StateKeys, Steps
 from nobleflow.ledger.storage.interface import (
@@ -175,7 +176,7 @@ class LogStorage:
             pages = {name: (page.stored_sequence, self._cache.encode_page(name)) for name, page in cached_pages.items()}
             if missing_names := [name for name in chunk if name not in pages]:
                 rows = await self._read_tree(partial(PageTree.load_pages, names=missing_names))
-                pages |= {name: (sequence, decompress_payload(payload)) for name, (sequence, payload) in rows.items()}
+                pages |= {name: (sequence, decompress_page(payload)) for name, (sequence, payload) in rows.items()}
             for name in chunk:
                 sequence, content = pages.get(name, (0, b""))
                 if undo_log and sequence > self._cache.head.sequence:
