@@ -89,11 +89,6 @@ def run_service(
     node_data_dir: Annotated[Path | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run the ledger service on embedded SQLite or on an existing PostgreSQL database."""
-    # The other commands do not pay the half second for Numba.
-    from nobleflow.ledger.log.storage import LogStorage
-    from nobleflow.ledger.service.retention import RetentionPolicy
-    from nobleflow.ledger.service.server import serve_ledger
-
     storage: TableStorage
     if dsn and not data_dir:
         storage = PostgresStorage(dsn)
@@ -102,7 +97,6 @@ def run_service(
         export_dir = export_dir or data_dir / "exports"
     else:
         raise ConfigError("give exactly one of --data-dir (SQLite) and --dsn (PostgreSQL)")
-    retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
     tls_context, reloaders = _load_certificate(tls_cert_file, tls_key_file, tls_ca_file, accepted_files_descriptor)
     require_tls_outside_loopback(host, has_tls=tls_context is not None, allow_plaintext=allow_plaintext)
     # A standby cannot store the version in its database, and must not be promoted with a release that is too old.
@@ -112,6 +106,12 @@ def run_service(
     reloaders.append(partial(watch_secrets, secrets_file, options.secrets))
 
     async def serve_until_signal(writers: list[WriterProcess]) -> None:
+        # Neither the other commands nor the writer processes pay the half second and the memory for Numba.
+        from nobleflow.ledger.log.storage import LogStorage
+        from nobleflow.ledger.service.retention import RetentionPolicy
+        from nobleflow.ledger.service.server import serve_ledger
+
+        retention = RetentionPolicy(retention_days * 86400, export_dir) if export_dir else None
         service_task = asyncio.create_task(
             serve_ledger(
                 LogStorage(storage, starts_log=switch_to_log), address, options, retention, writers, activity_descriptor
