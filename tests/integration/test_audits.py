@@ -6,9 +6,10 @@ from msgspec.structs import replace
 from nobleflow.protocol.audits import AuditLimits, ModelAudit
 from nobleflow.protocol.credentials import sign_worker_credential
 from nobleflow.protocol.generation import AUDITABLE, SIMULATED_MODEL
-from nobleflow.protocol.ledger import GetWorkerAudits, ListDueAudits
+from nobleflow.protocol.ledger import GetWorkerAudits
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Rejected
+from tests.support.integration.audits import wait_for_verdicts
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.probe import build_done
 from tests.support.waiting import wait_until
@@ -16,16 +17,6 @@ from tests.support.waiting import wait_until
 MODEL = replace(SIMULATED_MODEL, audit=ModelAudit(1.0, AuditLimits(0.016, 2.0, window_tokens=50)))
 ROUTER_OPTIONS = {"models": msgspec.json.encode([MODEL]).decode()}
 FAST_WORKER = {"decode_tokens_per_second": 500}
-
-
-async def wait_for_verdicts(probe, *streams):
-    async def is_backlog_empty():
-        return not (await probe.cluster.ledger_client.execute(ListDueAudits([]), 30)).backlog.sample_count
-
-    for stream in streams:
-        await stream.wait_for_end()
-        await probe.wait_for_settlement(stream.receipt)
-    await wait_until(is_backlog_empty, 60, interval_seconds=0.2)
 
 
 async def has_handoff(probe, stream):
