@@ -31,6 +31,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Searches for slots](slot-searches.md) | Bounding their work, a late stop, and the quarantines at the peak |
 | [The priority tier](priority-tier.md) | Its permission, its standby and its cost for other streams |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
+| [Audits](audits.md) | A sample that the ledger keeps, what confirms a failure, and pay that only later passes release |
 | [One owner for pauses and penalties](one-owner-for-pauses-and-penalties.md) | Where a pause is measured and a penalty decided, and how the behaviour was compared |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |

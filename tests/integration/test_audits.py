@@ -61,7 +61,9 @@ async def test_liars_lose_their_pay_and_their_successor_does_not_through_worker_
         assert (account.audit_state, account.balance) == ("convicted", 0) and account.clawed_back > 0
     account = await get_account(probe, honest.node_id)
     assert (account.audit_state, account.clawed_back) == ("probation", 0)
-    assert account.balance == token_count - (await probe.list_assignments(mixed))[-1][2] + 60
+    assignments = await probe.list_assignments(mixed)
+    first_honest_offset = min(offset for _, worker_id, offset in assignments if worker_id == honest.node_id)
+    assert account.balance == token_count - first_honest_offset + 60
     await probe.verify_balance(60)
     ca_file = cluster.directory.tls_directory / "ca.pem"
     assert await run_json_command(cluster, "volunteer", "balances", "--tls-ca-file", ca_file) == []

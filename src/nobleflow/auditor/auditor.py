@@ -36,8 +36,6 @@ LEDGER_TIMEOUT_SECONDS = 15.0
 RETRY_SECONDS = 5.0
 SCORING_TIMEOUT_SECONDS = 1800.0
 MAX_SCORER_FAILURES = 10
-MAX_SAMPLE_AGE_SECONDS = 3600
-"""An older sample is skipped if its stream cannot be read or scored."""
 UNCALIBRATED_LIMITS = AuditLimits(max_mean_margin=0.016, max_token_margin=2.0)
 """Measured for one small model on CPUs, so exceeding them is only reported. See journal/audits.md."""
 
@@ -114,7 +112,11 @@ class Auditor:
         for sample in audit.samples:
             if audit.is_convicted or time.monotonic() >= deadline:
                 break
-            if sample.model in self._scorers and sample.receipt not in self._retry_times:
+            if sample.model not in self._scorers:
+                if self._is_too_old(sample):
+                    skip = RecordVerdict(audit.worker_id, sample.receipt, "skipped", audit.pool)
+                    audit = await self._record_verdict(audit, skip)
+            elif sample.receipt not in self._retry_times:
                 model = models.get(sample.model)
                 if verdict := await self._find_verdict(audit, sample, (model and model.audit) or ModelAudit()):
                     audit = await self._record_verdict(audit, verdict)
@@ -176,7 +178,7 @@ class Auditor:
             raise ScorerFailedError(f"the scorer of {model=} has {failure_count=} in a row: {error!r}") from error
 
     def _is_too_old(self, sample: Sample) -> bool:
-        return self._ledger.get_receipt_time() > sample.settled_at + MAX_SAMPLE_AGE_SECONDS
+        return sample.is_overdue(self._ledger.get_receipt_time())
 
     async def _judge_stream(
         self, audit: WorkerAudit, sample: Sample, summary: StreamSummary, limits: AuditLimits | None

@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 AUDITS_CLUSTER_VERSION = 2
 PROBATION_PASS_COUNT = 10
 """Every answer of a worker is sampled until it has passed this often."""
+MAX_SAMPLE_AGE_SECONDS = 3600
+"""An older sample is skipped if its stream cannot be read or scored, also by an auditor of other models."""
 
 AuditState = Literal["", "probation", "trusted", "suspended", "convicted"]
 """It is empty for a worker that has never served an audited model."""
@@ -74,6 +76,9 @@ class Sample(Struct, array_like=True, gc=False):
     """The worker's `AuditedPay.sequence` after this stream."""
     later_since: int = 0
     """No receipt with a later sequence has an earlier time."""
+
+    def is_overdue(self, unix_time: float) -> bool:
+        return unix_time > self.settled_at + MAX_SAMPLE_AGE_SECONDS
 
 
 class MarginPool(Struct, array_like=True, frozen=True, gc=False):

@@ -21,6 +21,7 @@ from nobleflow.ledger.client import LedgerError, LedgerUnavailableError
 from nobleflow.ledger.service import transactions
 from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.audits import (
+    MAX_SAMPLE_AGE_SECONDS,
     PROBATION_PASS_COUNT,
     AuditLimits,
     Evidence,
@@ -75,7 +76,7 @@ class Fleet:
             assignments.append(Assignment(epoch, worker_id, len(token_ids), "lost", 0.0))
             token_ids += [token_id + is_lie for token_id in HONEST_TOKEN_IDS[len(token_ids) :][:token_count]]
         reserve = build_reserve(
-            wallet_id="bob", age_seconds=-self._offset_seconds, model=MODEL.name, created_at=int(self.get_time())
+            wallet_id="bob", age_seconds=-self._offset_seconds, model=self.model.name, created_at=int(self.get_time())
         )
         await self.ledger.execute(reserve)
         audit = StreamAudit(is_drawn, is_enforced=self.model.audit.limits is not None)
@@ -286,6 +287,21 @@ async def test_reported_failures_release_no_pay_of_a_calibrated_model(fleet):
     assert (account.audit_state, account.withheld) == ("trusted", TOKEN_COUNT)
 
 
+async def test_samples_of_a_model_without_an_auditor_displace_no_others_and_expire(fleet):
+    fleet.model = replace(MODEL, name="removed")
+    await fleet.answer("ann", MAX_PENDING_ANSWERS, is_drawn=True)
+    fleet.model = MODEL
+    await fleet.pass_audits("ann", 1)
+    audit = await fleet.get_audit("ann")
+    assert (audit.pass_count, len(audit.samples)) == (1, MAX_PENDING_ANSWERS)
+
+    fleet.advance_time(MAX_SAMPLE_AGE_SECONDS + 1)
+    await fleet.run_audits()
+
+    audit = await fleet.get_audit("ann")
+    assert (audit.pass_count, audit.samples) == (1, [])
+
+
 async def test_streams_of_several_workers_are_read_at_once_and_scored_one_at_a_time(fleet, monkeypatch):
     worker_ids, fetch_stream, calls = ["a", "b", "c"], fleet.fetch_stream, []
     barrier = asyncio.Barrier(len(worker_ids))
@@ -331,7 +347,7 @@ async def test_expired_stream_and_broken_scorer_give_no_verdict(fleet):
 
     await fleet.create_auditor(scorer=BrokenScorer()).run_round()
     assert [sample.receipt for sample in (await fleet.get_audit("ann")).samples] == [receipt]
-    fleet.advance_time(auditor_module.MAX_SAMPLE_AGE_SECONDS + 1)
+    fleet.advance_time(MAX_SAMPLE_AGE_SECONDS + 1)
     await fleet.create_auditor(scorer=BrokenScorer()).run_round()
 
     audit = await fleet.get_audit("ann")

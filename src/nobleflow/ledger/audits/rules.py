@@ -25,7 +25,7 @@ from nobleflow.protocol.ledger import (
 
 MAX_PENDING_ANSWERS = 12
 MAX_PENDING_REFUSALS = 2
-"""Both are for each worker. Anybody can send invalid prompts for free, so those must not displace answers."""
+"""Both are for each worker and model. Anybody can send invalid prompts for free, so those must not displace answers."""
 PAYOUT_LAG_PASS_COUNT = 5
 """Pay is released once this many passes have followed the one that covers it."""
 CLEARING_PASS_COUNT = 30
@@ -70,7 +70,7 @@ def _consider_sample(
     for sample in audit.samples:
         if receipt_time < sample.later_since:
             sample.later_since, state.changes.audits[worker_id] = receipt_time, audit
-    if _needs_sample(audit, answer):
+    if _needs_sample(audit, record.model or "", answer):
         pay = state.audited_pay.get(worker_id) or AuditedPay()
         sample = Sample(
             receipt,
@@ -87,10 +87,10 @@ def _consider_sample(
         state.changes.audits[worker_id] = audit
 
 
-def _needs_sample(audit: WorkerAudit, answer: SettledAnswer) -> bool:
+def _needs_sample(audit: WorkerAudit, model: str, answer: SettledAnswer) -> bool:
     if audit.suspended_until:  # It gets no new stream, so only its open ones follow.
         return True
-    pending_count = sum(sample.is_refusal == answer.is_refusal for sample in audit.samples)
+    pending_count = sum((sample.model, sample.is_refusal) == (model, answer.is_refusal) for sample in audit.samples)
     if answer.is_refusal:
         return pending_count < MAX_PENDING_REFUSALS
     is_on_probation = audit.pass_count + pending_count < PROBATION_PASS_COUNT

@@ -27,7 +27,10 @@ async def list_due_audits(log: LogStorage, operation: ListDueAudits) -> WorkerAu
             if audit.samples:
                 age_seconds = int(now) - audit.samples[0].settled_at
                 backlog.oldest_sample_seconds = max(backlog.oldest_sample_seconds, age_seconds)
-            has_work = any(sample.model in operation.models for sample in audit.samples)
+            has_work = any(
+                audit.is_convicted or sample.model in operation.models or sample.is_overdue(now)
+                for sample in audit.samples
+            )
             is_in_shard = crc32(audit.worker_id.encode()) % operation.shard_count == operation.shard_index
             if is_in_shard and (has_work or audit.is_reinstatement_due(now, running_seconds)):
                 due_audits.append(audit)
