@@ -161,3 +161,38 @@ So a valid run needs either dedicated machines, or routers and a load generator 
 ## Before the release
 **The question:** with a cheaper ledger service, and takeovers by the follower with more headroom, do the rejections and the killed router's stalls meet their targets with default settings?
 Both depend on 64 router processes and their connections to the ledger, so the set-up is again the one above.
+
+**They do not, on these machines.** Run 6 used 34c5555a and seed 4201. It is invalid: 20 of 67 load processes were late, for up to 45% of the time.
+Four routers' machines lost 18 to 25% of their time to their hosts throughout, among them the killed router's, and three of them dropped packets.
+
+| | Run 6 | Target |
+|---|---|---|
+| Tokens/s; interruptions; unplanned exits | 2,326,000; 0; 0 | |
+| Violations, all of them late keepalives | 672 | 0 |
+| Rejected for overload | 0.79% | 0.1% |
+| Stall p99: storm; burst; killed router, s | 2.35; 1.87; 9.14 | 0.9; 1.6; 1.1 |
+| Unaffected streams, p50 / p99, s | 0.23 / 1.16 | |
+| Added latency p50 / p99, ms | 101 / 553 | p99 150 |
+| First token p50 / p99, s | 1.40 / 3.78 | |
+| False handoffs per 1,000 streams; mean answer, s | 6.8; 17.9 | |
+| µs per token: routers; ledger | 18.0; 0.6 | |
+
+| | Typical (p50) | p99 | Slowest 1% | Limit (p50) |
+|---|---|---|---|---|
+| **Answer** | **14.19** | **60.7** | **65.7** | 9.69 |
+| **First token** | **1.40** | **3.78** | **4.47** | 0.86 |
+| - admission, until the worker has the prompt | 0.23 | 0.94 | 0.66 | |
+| **Stall in the storm** | **0.51** | **2.00** | **4.97** | 0.03 |
+| **Stall in the burst** | **0.83** | **1.75** | **2.04** | 0.04 |
+| **Stall after the router's kill** | **1.09** | **3.39** | **4.42** | 0.14 |
+| - routers: takeover, journal and write | 0.61 | 2.94 | 2.36 | |
+
+The second table has only the streams with one cause of their stall, so its tails are shorter.
+
+- **The ledger was no longer the limit.** Its primary was at least 41% idle, and admission's p99 fell from 2.04 to 0.94 s. But its host lost only 4% this time, so the run does not show that it would survive half of its speed.
+- **Shifting fed itself again.** The three slowest surviving routers sent 28,000 to 35,000 packets/s instead of about 13,000, because the clients and workers that they shed ran on their own machines. One dropped 344,000 packets,
+  and had 60% of the slowest tokens. The other routers took that load, and their own latency p99 rose to 210 ms or more.
+- **The takeover by headroom is not confirmed.** A tenth of the killed router's streams waited 3 s, on whichever router they were read, so one successor was slow. We did not find out which.
+- Six routers had a storm p99 of 0.80 to 0.88 s.
+
+We then replaced the five worst machines, and loaded all cores for 15 s. Eight of the 16 routers' machines now lost 14 to 48%, five of which had been quiet during the run. A second seed could not have been valid, so it was not run.
