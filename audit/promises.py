@@ -12,7 +12,7 @@ PROMISES = {
     "A call pays once, and only for an answer that it gets": "one_bill not_received refund no_extra_receipt",
     "One idempotency key is one stream": "idempotency",
     "Wallets are exact, and never negative": "balance non_negative ledger_audit",
-    "Billing pauses without a reader, for the resume window": "billing_pause resume_window",
+    "Billing pauses without a reader, for the resume window": "billing_pause resume_window close_cancels",
     "A replaced worker's output reaches no client": "fencing forged_tokens epochs",
     "Only the last worker of a done stream earns": "payee earnings claims",
     "A worker that re-attaches within 3 s keeps its streams": "reattachment",

@@ -24,6 +24,7 @@ from audit.safety_checker import SafetyChecker, Verdict, list_token_ids
 from audit.timing_checker import FAULT_AFTERMATH_SECONDS
 from audit.tokens import extend_checksum, parse_author_index
 
+CANCEL_SECONDS = 3  # "2 s later"
 CALL_START = "<tool_call>"
 CALL_HEAD = re.compile(r'\s*\{"name": "([^"]+)", "arguments": ')
 CALL_TAIL = re.compile(r"\}\s*</tool_call>\s*$")
@@ -115,6 +116,8 @@ class AnswerChecker:
             if not attempt.error or attempt.error in REFUSALS:
                 is_expected = attempt.error != "insufficient_balance" or call.wallet_id.endswith("small")
                 self.require("status", is_expected, call.call_id, **evidence)
+            elif attempt.error == "closed":
+                self.check_close(call, attempt)
             elif attempt.error in LIMIT_REFUSALS:
                 has_limit = LIMIT_REFUSALS[attempt.error] & self.limits[call.key_id].keys()
                 self.require("status", has_limit, call.call_id, **evidence)
@@ -129,6 +132,14 @@ class AnswerChecker:
         if call.attempts and call.attempts[-1].end_time and not call.attempts[-1].error:
             self.require("no_silent_cut", call.answers[-1].finish_reason, call.call_id, answer=call.answers[-1])
             self.verdict.checked_counts["hidden_faults"] += 1
+
+    def check_close(self, call: Call, attempt: Attempt) -> None:
+        """Closing a call cancels its answer, unless a router's fault hides the close."""
+        final = self.record.final_streams.get(call.answers[-1].receipt)
+        faults = list_faults(self.faults, call.attempts[0].start_time, attempt.end_time + CANCEL_SECONDS, "router")
+        if final and final.reading.end and not faults and not call.answers[-1].is_resumed:
+            is_cancelled = final.reading.end.get("reason") != "abandoned"
+            self.require("close_cancels", is_cancelled, call.call_id, end=final.reading.end, attempt=attempt)
 
     def check_failure(self, call: Call, attempt: Attempt, evidence: JsonObject) -> None:
         if call.api == "native" and attempt.error in LOST_ERRORS:

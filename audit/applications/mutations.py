@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from audit.applications.models import SCRIPTED_MODEL, SIMULATED_MODEL
-from audit.applications.records import ApplicationRecord, Attempt, BudgetChange, Call
+from audit.applications.records import Answer, ApplicationRecord, Attempt, BudgetChange, Call
 from audit.records import FaultRecord, Mutation
 
 LATER_TIME = 1e11  # After all faults
@@ -47,6 +47,11 @@ def list_application_mutations(record: ApplicationRecord, faults: FaultRecord) -
     second_row = row | {"receipt": "nf_second"}
     yield "one_bill", record, "ledger_receipts", record.ledger_receipts | {"nf_second": second_row}
     yield "cache_scope", record, "cache_scopes", [(call_id, b"same") for call_id, _ in record.cache_scopes]
+
+    closed = replace(call, call_id="closed", attempts=[Attempt(LATER_TIME, LATER_TIME + 1, 200, "closed")], reread=None)
+    abandoned = replace(final, reading=replace(final.reading, end=final.reading.end | {"reason": "abandoned"}))
+    record.final_streams["nf_closed"] = abandoned  # No check reads it until a call names it.
+    yield "close_cancels", record, "calls", [*record.calls, replace(closed, answers=[Answer("nf_closed")])]
 
     def is_turn(call: Call, is_later: bool) -> bool:
         return call.body["model"] == SCRIPTED_MODEL and (len(call.body["messages"]) > 2) == is_later

@@ -67,7 +67,7 @@ def read_response(response: JsonObject) -> Answer:
 
 
 class StreamFailedError(Exception):
-    """A Responses stream ended with an event that reports a failure, for which the SDK does not raise."""
+    """The user closed the stream, or a Responses event reported a failure, for which the SDK does not raise."""
 
 
 class SdkClient:
@@ -75,6 +75,8 @@ class SdkClient:
         self.sdk = sdk
         self.call = call
         self.random = random
+        will_close = call.is_streaming and not call.has_idempotency_key and random.random() < 0.15
+        self.close_event_count = random.randint(1, 30) if will_close else None
         self.options = (call.body if call.api == "chat" else responses_options) | {
             "timeout": STREAM_TIMEOUT_SECONDS if call.is_streaming else ANSWER_TIMEOUT_SECONDS,
             "extra_headers": {"Idempotency-Key": call.call_id} if call.has_idempotency_key else {},
@@ -136,6 +138,7 @@ class SdkClient:
         async with chunks:
             async for chunk in chunks:
                 self.record_chunk(answer, chunk)
+                self.close_if_due(answer)
 
     def record_chunk(self, answer: Answer, chunk: ChatCompletionChunk) -> None:
         answer.receipt = chunk.id
@@ -170,6 +173,11 @@ class SdkClient:
         async with events:
             async for event in events:
                 self.record_event(answer, event)
+                self.close_if_due(answer)
+
+    def close_if_due(self, answer: Answer) -> None:
+        if len(answer.sequence_numbers) == self.close_event_count and not answer.finish_reason:
+            raise StreamFailedError("closed")
 
     def require_finish(self, response: JsonObject) -> None:
         if response["status"] not in ("completed", "incomplete"):

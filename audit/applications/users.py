@@ -86,7 +86,7 @@ class User:
         has_features = self.record.features_time or random.random() < 0.1
         kind = random.choice(["text", "json", "calls"]) if has_features and self.key.key_id != PLAIN_KEY_ID else "text"
         options: JsonObject = {"max_tokens": random.choice([24, 60, 300, 300, 300])}
-        if self.key.key_id == SMALL_WALLET_KEY_ID:
+        if self.key.key_id == SMALL_WALLET_KEY_ID or ("budget" in self.key.limits and random.random() < 0.4):
             options = {}
         elif self.key.key_id == PLAIN_KEY_ID:
             options = {"max_tokens": random.choice([20, 20, 60, 400])}
