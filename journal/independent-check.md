@@ -339,6 +339,74 @@ It also covers the socket and scheduling tests that changed between 0.2.0 and 9e
 | Control tokens, a detached worker's replacement, a worker that moves before its assignment, the health after a replaced disk | Stricter |
 | The native parser's test has 99 tokens, and decodes chat events itself. | Yes. Its assertion is the same. |
 
+## Applications, prices and an upgrade, for release 0.6.0
+
+Release 0.6.0 added conversations, tools, prices, limits of keys, invitations and audits, and it is the first that is installed by a rolling upgrade.
+The check had none of these, and its random runs used neither an OpenAI SDK nor a load balancer. A checker who wrote none of the product extended it from the manual.
+The source was read for the simulated model's entry and limits, for the fields of some JSON documents, and to find the cause of each violation.
+
+### Design
+
+| Problem | Choice | Why |
+|---|---|---|
+| An SDK shows text, and no token ids. | The scripted model's text is a function of the whole conversation. Each piece of text has eight ids, chosen by the author and the context. | A wrong history, tool result or prefix changes the text, and a stale token changes the ids. The journal is not needed as a reference. |
+| The product's own worker should be covered too. | The second model is served by `nobleflow worker --simulate`. | Its text is random, so it is compared only with the journal and its schema. |
+| A receipt that no caller got must be traced to its call. | Each call has its own `user`. Before the log, the workers' prompts name the call. | It makes "a call pays once" an equation for each call. |
+| Faults rarely lose a charged response: none of 1,116 receipts was refunded in the first run. | One response in ten is dropped before the SDK sees it. | About 40 retries a run now need a refund. |
+| A price changes while a request is in flight. | The receipt must have a price that the file had during the call or 4 s before it, and then all its amounts must follow from that price. | The manual allows both prices during a change. |
+| A verdict must not rest on a check that never ran. | A promise whose first check has no case is `NOT CHECKED`, which fails the command. | |
+| A checker that cannot fail | The command mutates its own record, in over 50 ways. | All were detected in each run. |
+
+### The promises
+
+[`promises.py`](../audit/promises.py) lists the 28 that are checked, and the [README](../audit/README.md#promises-and-checks) says what each check requires.
+
+| Source | Checked under faults | Not checked here |
+|---|---|---|
+| The brief | Exact continuation and resume, durability, an explicit end, the 10 s, one exact bill, no negative wallet, fencing and pay | The peak, the cascade after a mass loss, and 8,000 settlements a second, which [the benchmarks](../docs/benchmarking.md) cover |
+| Guarantees | Idempotency, free calls without an answer, the pause of billing, the resume window, re-attachment, retention, deletion, response times, recovery from old and empty disks | Revocation, forced closes and restores, which only the directed scenarios cover |
+| OpenAI's APIs | Answers, usage, `stop`, retries and their refunds, resuming by hand, closing, references to earlier turns, no error from a failed worker or a planned restart | Our transports, other SDKs, reasoning |
+| Tools and schemas | Validity across handoffs and dishonest workers, `tool_choice`, `parallel_tool_calls`, stable call ids | The formats `llama3` and `mistral`, the limits on schemas |
+| Prices and limits | The price at acceptance, the prompt's count, the priority price, shares, reserving in steps, budgets, models, both rates, usage, payouts | Rate-limit headers, needless refusals, moderation |
+| Conversations | The exact history, and separate cache scopes | Cache hits and their speed |
+| Volunteers | An invitation's limit, no harm to honest workers, no pay for liars, each reversal once | Real models, the sample ratio, pardons, the standing |
+| Versions | A rolling upgrade from 0.5.0 without a failed call, refusals at version 1, a worker of 0.5.0, turning one node back, a fault during `upgrade finalize`, disks of 0.5.0 afterwards | Older releases |
+
+### Findings
+
+| | Found by | What happened | Afterwards |
+|---|---|---|---|
+| 46 | Seed 1 | The billed prompt with tools was one or two tokens above the manual's formula, which did not say which JSON counts. The routers drop `strict` and add an empty `description`. | The manual says so. |
+| 47 | Seeds 2 and 7 | A 503 took up to 5.5 s, because the wait for the revocations precedes the deadline of 4 s. | [responses-1](bugs/responses-1-revocation-wait-is-added.md) |
+| 48 | Seed 7, with wrong clocks | A conviction selected streams by their dates. After the ledger's clock had stepped back, it reversed streams from before the worker's last pass. By reading, correct clocks also let it miss a stream that the liar took over, if that was created before the last pass. | Fixed: it goes by the order of the settlements. |
+| 49 | The same run | The ledger's clock stepped 300 days ahead, so a worker counted as idle for a week. 1,128 withheld credits were paid out, and three clawbacks were then refused. | Fixed: it goes by the running time. |
+
+No run lost, repeated or misattributed a token, gave an invalid structure, or charged a wrong amount for a stream.
+Our first report of finding 48 said that users had paid for garbage. The worker's log showed that those answers were from its honest time.
+
+The check itself was wrong three times. It refused a `paid` claim for the earlier epoch of a worker that had continued its own stream, which the protocol allows.
+It expected a prompt's count in receipts from before the log. And it counted one killed PostgreSQL twice, because a second log line quotes the first.
+With wrong clocks, it no longer checks usage reports and rates, which depend on the date by design.
+
+### Runs
+
+All used TLS and four cores of a machine with a load average of 20 to 75. The first had SQLite, and the others three PostgreSQL nodes. Streams are the native clients' and the applications' receipts together.
+
+| Seed | Run | Streams | Result |
+|---|---|---|---|
+| 1 | No node faults, 40 s | 947 | Finding 46 |
+| 2 | Upgrade | 3,689 | Finding 47, and two errors of the check |
+| 3 | `release` | 5,922 | Held, apart from the third error of the check |
+| 4 | `release` | 5,202 | Passed. Its first run was short of CPU, so 155 keepalives were inconclusive. |
+| 5 | `--procedures`: a rotation of the ledger's secret and three rolling restarts | 4,436 | Passed. No SDK got an error. |
+| 6 | Audits | 1,870 | Passed, with 90 clawbacks |
+| 7 | Audits and `--changes` | 2,229 | Findings 47 to 49 |
+| 8 | `release` | 6,124 | Passed |
+| 9 | Audits, two processes, 300 s, after the fixes | 3,363 | Passed |
+| 7 | Audits and `--changes`, after the fixes | 2,109 | Passed |
+
+Zero to two calls of a run with faults were charged although they got no answer. Each had lost its response, and then got only the proxy's own 503 while routers were down, which the manual states. They count as inconclusive.
+
 ## What failed in the check itself
 
 - The first explanation of finding 2 was real, but was not the one that the runs had hit. Only repeating seed 20 showed that.
