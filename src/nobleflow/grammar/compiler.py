@@ -2,6 +2,7 @@
 
 import json
 import time
+from functools import lru_cache
 from random import Random
 from typing import Any
 
@@ -15,6 +16,9 @@ MAX_SCHEMA_DEPTH = 64
 MAX_REFERENCE_TARGETS = 256
 _EXPENSIVE_SECONDS = 0.025
 _TRIAL_BYTE_COUNT = 48
+_MAX_SMALL_SECONDS = 0.005
+_MAX_SMALL_CHARACTERS = 8192
+"""Schemas within both are far from llguidance's limits also when they are compiled together."""
 
 
 class _SchemaError(Exception):
@@ -24,6 +28,7 @@ class _SchemaError(Exception):
 
 
 def compile_grammar(request: CompileGrammar) -> Compilation:
+    started_at = time.thread_time()
     try:
         schema = _load_schema(request.schema) if request.schema else None
         tools = [CallableTool(tool.tool_name, _load_schema(tool), tool.is_strict) for tool in request.tools]
@@ -33,10 +38,21 @@ def compile_grammar(request: CompileGrammar) -> Compilation:
     calls = None
     if request.tool_format:
         calls = CallOptions(request.tool_format, tools, request.is_call_required, request.allows_parallel_calls)
-    grammar, started_at = build_grammar(schema, calls, request.reasoning), time.thread_time()
+    grammar = build_grammar(schema, calls, request.reasoning)
+    if time.thread_time() - started_at < _MAX_SMALL_SECONDS and len(grammar) <= _MAX_SMALL_CHARACTERS:
+        empty_calls = calls and calls._replace(tools=[CallableTool("f", {})] if tools else [])
+        if _is_valid_without_schemas(build_grammar(schema and {}, empty_calls, request.reasoning)):
+            return Compilation(grammar)
+    started_at = time.thread_time()
     if (matcher := create_matcher(grammar)).is_error():
         return Compilation(error=f"the schemas are not supported together: {describe_error(matcher)}")
     return Compilation(grammar, is_expensive=time.thread_time() - started_at > _EXPENSIVE_SECONDS)
+
+
+@lru_cache(maxsize=256)
+def _is_valid_without_schemas(grammar: str) -> bool:
+    """`grammar` has nothing that a wallet has written, so all wallets may share the result."""
+    return not create_matcher(grammar).is_error()
 
 
 def _load_schema(source: SchemaSource) -> dict[str, Any]:

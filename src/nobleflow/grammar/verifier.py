@@ -7,8 +7,10 @@ from typing import NamedTuple, Protocol
 
 from llguidance import LLMatcher
 
-from nobleflow.grammar.matcher import consume_bytes, create_matcher
+from nobleflow.grammar.free_text import FreeTextMatcher
+from nobleflow.grammar.matcher import create_matcher
 from nobleflow.grammar.messages import RUN_ENTRY, Failure, OpenMatcher, Verdicts, VerifyRuns
+from nobleflow.protocol.grammars import starts_with_free_text
 
 _FREE_SECONDS = 50e-6
 """A quicker run is not charged. An ordinary one takes a tenth of it."""
@@ -49,7 +51,7 @@ class Verifier:
         self._clock = clock
         self._status = status
         self._restart_timer = restart_timer
-        self._matchers: dict[int, tuple[LLMatcher, str]] = {}
+        self._matchers: dict[int, tuple[LLMatcher | FreeTextMatcher, str]] = {}
         self._create_prototype = lru_cache(_MAX_CACHED_GRAMMARS)(lambda _, grammar: create_matcher(grammar))
         self._paid_times: dict[str, float] = {}
         """When each account's share will have covered its CPU time."""
@@ -91,8 +93,12 @@ class Verifier:
         if opening.account in self._exhausted_accounts:
             return
         self._status[0], started_at = opening.matcher_id, self._clock.monotonic()
-        matcher = self._create_prototype(opening.wallet_id, opening.grammar).deep_copy()
-        if consume_bytes(matcher, opening.answer):
+
+        def copy_prototype() -> LLMatcher:
+            return self._create_prototype(opening.wallet_id, opening.grammar).deep_copy()
+
+        matcher = FreeTextMatcher(copy_prototype) if starts_with_free_text(opening.grammar) else copy_prototype()
+        if matcher.consume_tokens(opening.answer):  # type: ignore[arg-type]
             self._matchers[opening.matcher_id] = matcher, opening.account
         else:
             self._create_prototype.cache_clear()

@@ -81,6 +81,11 @@ def find_value_schema(grammar: str) -> str | None:
     return rule.removeprefix("%json ") if rule.startswith("%json ") and "\n" not in rule else None
 
 
+def starts_with_free_text(grammar: str) -> bool:
+    """Return whether any text without U+0000 and the start of a trigger is an answer, and may be followed by calls."""
+    return "\nCONTENT: TEXT & TEXT\n" in grammar and grammar.endswith("\nstart: content\n")
+
+
 def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None, text_condition: str) -> list[str]:
     """Free text at the start of the rule `name` must also match the terminal expression `text_condition`."""
     if calls is None:

@@ -1,12 +1,23 @@
-"""A grammar of one JSON value is compiled without Lark, and must allow the same answers as the workers' Lark text."""
+"""The shortcuts for one JSON value and for free text must allow the same answers as the workers' Lark grammar."""
 
+import itertools
+from functools import partial
 from random import Random
 
 import pytest
 
+from nobleflow.grammar.compiler import compile_grammar
+from nobleflow.grammar.free_text import FreeTextMatcher
 from nobleflow.grammar.matcher import consume_bytes, create_lark_matcher, create_matcher, list_allowed_bytes
-from nobleflow.grammar.messages import INVALID_BYTE, TRIGGER_BYTE
-from nobleflow.protocol.grammars import CallableTool, CallOptions, build_grammar, build_value_grammar, find_value_schema
+from nobleflow.grammar.messages import INVALID_BYTE, TRIGGER_BYTE, CompileGrammar
+from nobleflow.protocol.grammars import (
+    CallableTool,
+    CallOptions,
+    build_grammar,
+    build_value_grammar,
+    find_value_schema,
+    starts_with_free_text,
+)
 from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, define_object
 
 SCHEMAS = [
@@ -44,3 +55,58 @@ def test_grammar_with_reasoning_or_calls_is_not_one_value():
     grammars = [build_grammar(PEOPLE, None, reasoning) for reasoning in REASONING_FORMATS if reasoning]
     grammars += [build_grammar(PEOPLE, CallOptions(item, [CallableTool("f", PEOPLE)])) for item in TOOL_FORMATS]
     assert not any(map(find_value_schema, grammars))
+
+
+TEXT_FRAGMENTS = [
+    b"",
+    b" word",
+    b"\n",
+    b"{",
+    b"\x7f\x1c",
+    "東🌊\uffff".encode(),
+    b"\xe6",
+    b"\x9d\xb1",
+    b"\xed\xa0\x80",
+    b"\0",
+]
+CALL_FRAGMENTS = [
+    b"\xfe",
+    b"\xff",
+    b"<",
+    b"<tool_",
+    b"call>",
+    b"<tool_call>",
+    b'\n{"name": "f',
+    b'[{"name": "f',
+    b'[{"name": "g',
+]
+
+
+def test_free_text_matcher_agrees_with_llguidance_on_every_short_answer():
+    grammars = [
+        build_grammar(schema, CallOptions(tool_format, [CallableTool("f", PEOPLE)], is_required), reasoning)
+        for schema, tool_format, is_required, reasoning in itertools.product(
+            (None, PEOPLE), TOOL_FORMATS, (False, True), REASONING_FORMATS
+        )
+    ]
+    hermes_grammar, mistral_grammar = filter(starts_with_free_text, grammars)
+    for prototype in map(create_lark_matcher, (hermes_grammar, mistral_grammar)):
+        for runs in itertools.product(TEXT_FRAGMENTS[:2], *[TEXT_FRAGMENTS + CALL_FRAGMENTS] * 2):
+            matcher, lark_matcher = FreeTextMatcher(prototype.deep_copy), prototype.deep_copy()
+            for data in runs:
+                is_valid = consume_bytes(lark_matcher, data)
+                assert matcher.consume_tokens(data) == is_valid, runs
+                if not is_valid:
+                    break
+            assert matcher.is_accepting() == lark_matcher.is_accepting(), runs
+
+
+def test_plain_text_creates_no_matcher():
+    matcher = FreeTextMatcher(partial(pytest.fail, "the grammar was compiled"))
+    assert matcher.consume_tokens(b"") and matcher.consume_tokens(" Zürich {".encode()) and matcher.is_accepting()
+
+
+def test_small_request_is_refused_if_the_rules_around_its_schemas_are_invalid(monkeypatch):
+    request = CompileGrammar(None, (), TOOL_FORMATS[0], False, True, None)
+    monkeypatch.setattr("nobleflow.grammar.compiler.build_grammar", lambda *_: "start: undefined")
+    assert "not supported together" in compile_grammar(request).error
