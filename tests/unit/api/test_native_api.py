@@ -217,7 +217,9 @@ async def test_every_documented_route_needs_a_valid_credential(api: Api) -> None
                 error = await read_error(
                     api,
                     method,
-                    path.format(receipt=receipt, model="x", wallet_id="alice", key_id="x", worker_id="x"),
+                    path.format(
+                        receipt=receipt, model="x", wallet_id="alice", key_id="x", worker_id="x", invitation_id="x"
+                    ),
                     token=token,
                 )
                 assert error == (401, "unauthorized"), (method, path, token)
