@@ -39,7 +39,7 @@ are random. A liar that uses this gets about 100 lies paid for 2,000 honest answ
 of 1e-4 and 110 audits a day, a worker fails about every three months. These figures are computed.
 
 A conviction is a suspension without an end, not a revocation. A revocation cannot be undone, and wrong limits can convict many honest workers. Suspensions travel in the revocation log, as numbered
-pairs of entries, so routers store, merge and enforce them with the code that existed.
+entries, so routers store, merge and enforce them with the code that existed.
 
 ## Payouts
 
@@ -62,6 +62,7 @@ crashes, and the auditor is killed every 17 s. The last row added a crash of a P
 | Seed 2203, one sample at a time | 8,567 | 24 of 24 | 73,002 | 73,002 | 234 |
 | Seed 2203 | 8,567 | 24 of 24 | 11,720 | 11,720 | 101 |
 | Seed 2204 | 8,790 | 24 of 24 | 11,718 | 11,718 | 87 |
+| Seed 2206, on a busier machine | 8,676 | 24 of 24 | 15,191 | 15,191 | 81 |
 | Seed 2205, with the ledger's crash | 4,199 | 24 of 24 | 11,012 | 11,012 | 86 |
 
 These liars lie from their first answer, so probation catches them. A trusted worker that turns is only in the tests.
@@ -73,7 +74,7 @@ the polls, which read all workers' rows.
 
 ## What was wrong at first
 
-Models that tested the audits found the last four.
+Models that tested the audits found the last five.
 
 | Wrong guess | How it showed | Now |
 |---|---|---|
@@ -82,4 +83,5 @@ Models that tested the audits found the last four.
 | The streams since the last pass are those with a later date. | After a step of the ledger's clock, a conviction reversed streams from before that pass. It would also miss a long stream that settled after it. | Each receipt stores its position among its payee's settlements. The date only bounds the search. |
 | A week is a difference of dates. | A step of 300 days released withheld pay, and three clawbacks were then refused. | It is the ledger's running time. |
 | Every refusal in a stream that ends as `invalid_prompt` is its worker's claim. | After `context_tokens` was lowered, the registry refused prompts in the workers' names, and four of four honest workers were convicted. A costly grammar's `invalid_request` counted too. | Only a worker's own `invalid_prompt` is audited. |
+| A counter can number a worker's suspensions. | A restored ledger reused a number that routers held as reinstated, so a convicted worker kept serving. A pardon did not reach a suspension that the restore had lost. | The numbers start from the date, the highest one applies, and every failure and pardon publishes one. |
 | Every model with samples has an auditor. | Twelve samples of a removed model kept a worker from being sampled again. | The limits are for each model, and any auditor skips a sample after an hour. |

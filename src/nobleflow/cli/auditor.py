@@ -127,7 +127,9 @@ def run_auditor(
 @expand_option_groups
 def show_audit(ledger: LedgerAccess, worker_id: IdArgument, as_json: JsonOption = False) -> None:
     """Show a worker's state, its failed receipts and its pending samples."""
-    _print_audit(_get_audit(ledger, worker_id), as_json=as_json)
+    if (audit := _find_audit(ledger, worker_id)) is None:
+        raise CommandError(f"{worker_id=} has never served an audited model")
+    _print_audit(audit, as_json=as_json)
 
 
 @audit_app.command("pardon")
@@ -136,7 +138,9 @@ def pardon_worker(
     ledger: LedgerAccess, worker_id: IdArgument, force: ForceOption = False, as_json: JsonOption = False
 ) -> None:
     """End a worker's suspension, drop its failures and samples, and release its withheld pay."""
-    audit = _get_audit(ledger, worker_id)
+    if (audit := _find_audit(ledger, worker_id)) is None:  # A restore may have lost the row of a suspended worker.
+        typer.echo(f"warning: the ledger has no audits of {worker_id=}, so check that you meant this id", err=True)
+        audit = WorkerAudit(worker_id)
     if not force:
         typer.confirm(f"Pardon {worker_id=}, whose state is {audit.state!r}?", abort=True, err=True)
     (new_audit,) = ledger.execute(ReinstateWorker(worker_id, audit.suspension_count, is_pardon=True)).audits
@@ -145,10 +149,8 @@ def pardon_worker(
     _print_audit(new_audit, as_json=as_json)
 
 
-def _get_audit(ledger: LedgerAccess, worker_id: str) -> WorkerAudit:
-    if not (audits := ledger.execute(GetWorkerAudits([worker_id])).audits):
-        raise CommandError(f"{worker_id=} has never served an audited model")
-    return audits[0]
+def _find_audit(ledger: LedgerAccess, worker_id: str) -> WorkerAudit | None:
+    return next(iter(ledger.execute(GetWorkerAudits([worker_id])).audits), None)
 
 
 def _print_audit(audit: WorkerAudit, *, as_json: bool) -> None:

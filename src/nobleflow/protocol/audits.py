@@ -110,6 +110,8 @@ class WorkerAudit(Struct, array_like=True, gc=False):
     """A conviction reverses the streams with a later sequence."""
     suspension_deadline: int = 0
     """In the ledger's running time, which advances by minutes. It ends the suspension if the date has stepped back."""
+    change_number: int = 0
+    """Of the last suspension or reinstatement in the revocation log."""
 
     @property
     def is_convicted(self) -> bool:

@@ -27,7 +27,7 @@ RevocationKind = Literal[
 RevocationEntry = tuple[RevocationKind, str, str]
 """A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id.
 
-The last two kinds have a worker id and the number of its suspension.
+The last two kinds have a worker id and a number, of which the highest applies.
 """
 
 
@@ -68,8 +68,8 @@ class RevocationList:
         self._issued_ids: dict[str, list[str]] = {}
         self._logged_ids: dict[str, list[str]] = {}
         """By worker, the credential ids in the order of the ledger's log."""
-        self._suspension_numbers: dict[str, str] = {}
-        """By worker, that of its last suspension."""
+        self._audit_changes: dict[str, tuple[int, RevocationKind]] = {}
+        """By worker, its last suspension or reinstatement."""
 
     def is_current(self, now: float) -> bool:
         """A list that is not current must admit no credential, and must call no signature invalid."""
@@ -117,9 +117,9 @@ class RevocationList:
                 self.released_segment_ids.add(bytes.fromhex(account_id))
             elif kind == "renewed":
                 self.renewal_digest ^= entry_digest
-            elif kind == "suspended":
-                numbers = self._suspension_numbers
-                numbers[account_id] = max(credential_id, numbers.get(account_id, "0"), key=int)
+            elif kind in ("suspended", "reinstated"):
+                change = int(credential_id), kind
+                self._audit_changes[account_id] = max(change, self._audit_changes.get(account_id, change))
             elif kind == "issued":
                 self._issued_ids.setdefault(account_id, []).append(credential_id)
 
@@ -175,8 +175,7 @@ class RevocationList:
         return issued_ids is not None and credential.credential_id not in issued_ids
 
     def find_suspension(self, worker_id: str) -> str | None:
-        number = self._suspension_numbers.get(worker_id)
-        if number is None or ("reinstated", worker_id, number) in self._entry_set:
+        if worker_id not in self._audit_changes or self._audit_changes[worker_id][1] == "reinstated":
             return None
         return f"{worker_id=} is suspended, because an answer failed an audit; check the model's file and the machine"
 

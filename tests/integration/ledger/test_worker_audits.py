@@ -184,7 +184,8 @@ async def test_one_failure_suspends_for_a_time_and_costs_nothing_once_passes_cle
     await fleet.run_audits()
 
     revocations = await fleet.ledger.execute(protocol.ListRevocations())
-    assert revocations.suspensions == revocations.reinstatements == [("ann", "1")]
+    ((_, suspension_number),), ((_, reinstatement_number),) = revocations.suspensions, revocations.reinstatements
+    assert int(suspension_number) < int(reinstatement_number)
     await fleet.pass_audits("ann", CLEARING_PASS_COUNT - 1)
     account = await fleet.get_account("ann")
     assert account.withheld == account.earnings

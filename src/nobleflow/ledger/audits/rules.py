@@ -15,7 +15,6 @@ from nobleflow.protocol.audits import PROBATION_PASS_COUNT, AuditedPay, MarginPo
 from nobleflow.protocol.identifiers import get_segment_time
 from nobleflow.protocol.ledger import (
     GetWorkerAudits,
-    OperationError,
     RecordVerdict,
     ReinstateWorker,
     Settle,
@@ -122,7 +121,13 @@ def _record_failure(state: LedgerState, audit: WorkerAudit, sample: Sample, susp
         audit.suspension_count += 1
         audit.suspended_until = int(state.receipt_time) + suspension_seconds
         audit.suspension_deadline = state.totals.running_seconds + suspension_seconds + RUNNING_TIME_STEP_SECONDS
-        revoke_subject(state, f"suspension:{audit.worker_id}:{audit.suspension_count}")
+    _publish_change(state, audit, "suspension")
+
+
+def _publish_change(state: LedgerState, audit: WorkerAudit, kind: str) -> None:
+    """Routers obey a worker's highest number. They keep those that a restore has lost, so it starts from the date."""
+    audit.change_number = max(audit.change_number + 1, int(1000 * state.receipt_time))
+    revoke_subject(state, f"{kind}:{audit.worker_id}:{audit.change_number}")
 
 
 def _record_pass(state: LedgerState, audit: WorkerAudit, sample: Sample) -> None:
@@ -137,15 +142,14 @@ def _record_pass(state: LedgerState, audit: WorkerAudit, sample: Sample) -> None
         release_pay(state, audit.worker_id, audit.passed_earnings.pop(0))
 
 
-def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAuditList | OperationError:
-    if (audit := state.audits.get(worker_id := operation.worker_id)) is None:
-        return OperationError("not_found", f"{worker_id=} has never served an audited model")
+def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAuditList:
+    """A pardon also ends a suspension that only the routers know, because a restore has lost it."""
+    audit = state.audits.get(worker_id := operation.worker_id) or WorkerAudit(worker_id)
     is_due = operation.is_pardon or audit.is_reinstatement_due(state.receipt_time, state.totals.running_seconds)
     if is_due and operation.suspension_count == audit.suspension_count:
-        state.changes.audits[worker_id] = audit
-        if audit.suspended_until:
-            audit.suspended_until = 0
-            revoke_subject(state, f"reinstatement:{worker_id}:{audit.suspension_count}")
+        state.audits[worker_id] = state.changes.audits[worker_id] = audit
+        audit.suspended_until = 0
+        _publish_change(state, audit, "reinstatement")
         if operation.is_pardon:
             audit.samples, audit.failed_receipts, audit.pool = [], [], MarginPool()
             audit.verified_sequence = (state.audited_pay.get(worker_id) or AuditedPay()).sequence
