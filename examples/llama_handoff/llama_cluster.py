@@ -60,7 +60,12 @@ async def _wait_until_ready(server: LlamaServer) -> None:
 
 @asynccontextmanager
 async def run_llama_cluster(
-    command: list[str], worker_count: int, *, spreads_workers: bool = False, **router_options: object
+    command: list[str],
+    worker_count: int,
+    *,
+    spreads_workers: bool = False,
+    entry_fields: dict[str, object] | None = None,
+    **router_options: object,
 ) -> AsyncIterator[LlamaCluster]:
     """A warm standby must be a worker of the router process that leads its stream, so by default all use one router."""
     async with AsyncExitStack() as resources:
@@ -68,7 +73,7 @@ async def run_llama_cluster(
         servers = [await resources.enter_async_context(run_llama_server(command)) for _ in range(worker_count)]
         options = ["--llama-server", servers[0].url, "--model", MODEL, "--json"]
         output = subprocess.check_output([sys.executable, "-m", "nobleflow", "fingerprint", *options], cwd=directory)
-        router_options["models"] = json.dumps([json.loads(output)])
+        router_options["models"] = json.dumps([json.loads(output) | (entry_fields or {})])
         config = ClusterConfig(directory=directory / "cluster", router_options=router_options)
         cluster = await resources.enter_async_context(LocalCluster(config))
         servers_by_worker = {}
