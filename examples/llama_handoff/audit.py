@@ -1,6 +1,6 @@
 """Audit two honest workers and one that answers with other weights, through a worker's and a router's crash.
 
-Usage: python audit.py MAX_MEAN_MARGIN MAX_TOKEN_MARGIN OTHER_MODEL_FILE LLAMA_SERVER --model FILE --threads N [OPTION]...
+Usage: python audit.py MEAN_LIMIT TOKEN_LIMIT OTHER_MODEL_FILE LLAMA_SERVER --model FILE --threads N [OPTION]...
 """
 
 import asyncio

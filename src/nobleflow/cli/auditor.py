@@ -52,6 +52,13 @@ app.add_typer(audit_app, name="audit")
 
 logger = logging.getLogger(__name__)
 
+ScorerProgramOption = Annotated[
+    str, declare_option("llama-server-program", "The llama-server whose library scores the answers.")
+]
+ScorerThreadsOption = Annotated[
+    int | None, declare_option("threads", "The CPU threads of each scorer. Default: one for each core.", min=1)
+]
+
 
 @app.command("auditor")
 @expand_option_groups
@@ -62,10 +69,8 @@ def run_auditor(
         list[str] | None, declare_option("model-file", "NAME=PATH of a model to audit and its GGUF file. Repeatable.")
     ] = None,
     simulate: Annotated[bool, declare_option("simulate", f"Audit {SIMULATED_MODEL.name}.")] = False,
-    llama_server_program: Annotated[
-        str, declare_option("llama-server-program", "The llama-server whose library scores those files.")
-    ] = "llama-server",
-    threads: Annotated[int | None, declare_option("threads", "The CPU threads of each scorer.", min=1)] = None,
+    llama_server_program: ScorerProgramOption = "llama-server",
+    threads: ScorerThreadsOption = None,
     shard_index: Annotated[int, declare_option("shard-index", "This auditor's part of the workers.", min=0)] = 0,
     shard_count: Annotated[int, declare_option("shard-count", "The auditors of these models.", min=1, max=1024)] = 1,
     metrics_address: Annotated[

@@ -17,6 +17,7 @@ from nobleflow.auditor.calibration import WINDOW_TOKENS, Calibration, Calibratio
 from nobleflow.auditor.calibration_requests import CalibrationRequest, draw_request
 from nobleflow.auditor.interface import AuditedAnswer, UnscorableAnswerError
 from nobleflow.auditor.llama_scorer import open_llama_scorer
+from nobleflow.cli.auditor import ScorerProgramOption, ScorerThreadsOption
 from nobleflow.cli.common import CommandError, JsonOption, declare_option, print_json
 from nobleflow.cli.worker import LLAMA_API_KEY_FILE_OPTION, load_llama_api_key
 from nobleflow.network.errors import ConfigError
@@ -48,6 +49,8 @@ def calibrate_limits(
     answers_file: Annotated[
         Path | None, declare_option("answers-file", "Keeps the new answers. Those that it already has count too.")
     ] = None,
+    llama_server_program: ScorerProgramOption = "llama-server",
+    threads: ScorerThreadsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Score honest answers of a model, and print the limits for its audits. Run it on the auditor's machine."""
@@ -75,7 +78,9 @@ def calibrate_limits(
 
     async def measure_margins() -> list[list[float]]:
         async with AsyncExitStack() as resources:
-            scorer = await resources.enter_async_context(open_llama_scorer(entry, model_file))
+            scorer = await resources.enter_async_context(
+                open_llama_scorer(entry, model_file, program=llama_server_program, thread_count=threads)
+            )
             file = resources.enter_context(answers_file.open("ab", 0)) if answers_file and llama_server else None
             progress = resources.enter_context(Progress(console=Console(stderr=True), transient=True))
             async with asyncio.TaskGroup() as tasks:

@@ -1,7 +1,6 @@
 """The auditor's scorer, on answers that the worker's generator writes with a real llama-server."""
 
 import math
-import os
 import tomllib
 
 import msgspec
@@ -137,14 +136,14 @@ async def test_scorer_refuses_what_would_fail_honest_workers(entry, open_scorer,
 
 
 async def test_calibrate_prints_limits_that_an_entry_accepts(
-    server, start_server, model_file, llama_server_program, tmp_path, monkeypatch
+    server, start_server, model_file, llama_server_program, tmp_path
 ):
-    monkeypatch.setenv("PATH", str(llama_server_program.parent), prepend=os.pathsep)
     config_file, answers_file = tmp_path / "router.toml", tmp_path / "answers.jsonl"
     options = ("--llama-server", server.url, "--model", "model", "--trust-llama-server")
     config_file.write_text((await run_command("fingerprint", *options, cwd=tmp_path)).stdout)
     command = ("calibrate", "--config", config_file, "--model", "model", "--model-file", model_file)
     command += ("--answers-file", answers_file, "--answer-count", 4)
+    command += ("--llama-server-program", llama_server_program, "--threads", 1)
 
     other_server = await start_server(model=write_model(tmp_path / "other.gguf", seed=1))
     result = await run_command(*command, "--llama-server", other_server.url, expected_code=1)
