@@ -36,6 +36,20 @@ Keeping new streams' prefills off the standby's worker gained 0.016 s in the sto
 
 Both aims for the stall are just missed. On a calm day the other answers took 3.6% longer, on the tuning seeds. **In a storm the others' p99 rises by 0.07 s,** because priority standbys take slots from theirs.
 
+### Another weight for the standby's neighbors
+
+Six single changes ran at scale 0.25 with seeds 61 to 63, where the storm's p99 was 0.552 s. A fence after 0.35 s changed nothing, so the fence does not set the p99. Other weights for exposure, risk and the round trip gave
+0.547 to 0.556 s. Only a `priority_stream_cost` of 4 instead of 1 gained more, with 0.540 s, so it was repeated at full scale:
+
+| Seeds | `priority_stream_cost` | Priority: storm p99, s | Burst p99, s | Others: storm p99, s | Mean duration, s |
+|---|---|---|---|---|---|
+| 51 to 53 | 1 | 0.554 | 0.94 | 0.855 | 16.89 |
+| | 4 | 0.549 | 1.04 | 0.861 | 16.94 |
+| 54 to 56 | 1 | 0.551 | 1.02 | 0.856 | 16.88 |
+| | 4 | 0.548 | 0.91 | 0.859 | 16.93 |
+
+It stays at 1. The 4 ms would cross the aim, but the other streams lose as much, and their answers take 0.3% longer. The burst's p99 varies by 0.1 s between sets of seeds, and missed its aim in all four rows.
+
 ## On real processes
 
 One valid run with TLS on four routers at scale 0.03, on a machine that also ran the test suite. Its storm had ten times the usual rate for 130 s, with workers that return after 8 s, and a router was killed after it.

@@ -13,7 +13,7 @@ from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.attrition import drain_router
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.integration.billing_scenarios import fetch_failed_checks
-from tests.support.simulation.router_scenarios import assert_resumption
+from tests.support.simulation.router_scenarios import assert_resumption, partition_between_streams
 from tests.support.simulation.worker_scenarios import create_cluster_with_one_old_router, start_stream
 from tests.support.waiting import wait_until
 
@@ -156,3 +156,17 @@ def test_interruptions_1_handoff_reaches_an_idle_worker_behind_a_cut_link():
         assert idle_worker.agent.is_connected
 
     assert client.end == ("length", 400)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="split-1: the leader waits for a worker that stays away")
+def test_split_1_stream_whose_worker_stays_beyond_a_partition_resumes_before_the_reattachment_timeout():
+    with check_setup():
+        cluster, worker, clients = partition_between_streams(0, ())
+        cluster.advance_time(10)
+        assert all(client.token_times[-1] > cluster.events.now - 1 for client in clients)
+        cluster.network.blocked_links.clear()
+        cluster.advance_time(3)
+        handed_off_clients = [client for client in clients if cluster.get_assigned_worker(client) is not worker]
+        assert 0 < len(handed_off_clients) < len(clients)
+
+    assert max(client.get_longest_stall() for client in handed_off_clients) < 2.5
