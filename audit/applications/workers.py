@@ -1,6 +1,7 @@
 """The workers of the scripted model, and the product's own workers as separate processes."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import time
@@ -89,17 +90,25 @@ class ProductProcess:
             self.process = await asyncio.create_subprocess_exec(
                 *NOBLEFLOW, *self.arguments, stdout=log, stderr=log, env=os.environ | self.environment
             )
+        planned_codes = ()
         try:
             signal_number = await fault
-            if self.process.returncode is None:
-                self.process.send_signal(signal_number)
+            if self.send_signal(signal_number):
+                planned_codes = (0, -signal_number)
                 await self.process.wait()
         finally:
-            if self.process.returncode is None:
-                self.process.kill()
+            if self.send_signal(signal.SIGKILL):
                 await self.process.wait()
-            elif self.process.returncode > 0:
-                unplanned_exits.append(f"{self.log_file} exited with code {self.process.returncode}")
+            elif (exit_code := self.process.returncode) not in planned_codes:
+                unplanned_exits.append(f"{self.log_file} has ended with {exit_code=} before {time.time():.2f}")
+
+    def send_signal(self, signal_number: int) -> bool:
+        """Return whether the process was running. `Process.send_signal` could reap it, and so lose its exit code."""
+        if self.process.returncode is not None:
+            return False
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.process.pid, signal_number)
+        return True
 
     async def misbehave(self, random: Random, pause_seconds: list[float], end_time: float) -> int:
         """Pause the process at random, and return the signal that ends it. After `end_time`, wait for ever."""
@@ -111,9 +120,9 @@ class ProductProcess:
             self.fault_counts[fault] = self.fault_counts.get(fault, 0) + 1
             if fault != "sleep" or self.process.returncode is not None:
                 return signal.SIGTERM if fault == "notice" else signal.SIGKILL
-            self.process.send_signal(signal.SIGSTOP)
+            self.send_signal(signal.SIGSTOP)
             await asyncio.sleep(min(random.choice(pause_seconds), end_time - time.time()))
-            self.process.send_signal(signal.SIGCONT)
+            self.send_signal(signal.SIGCONT)
 
 
 def create_worker_process(record: WorkerRecord, credential: str, options: list[str], directory: Path) -> ProductProcess:
