@@ -28,6 +28,7 @@ from audit.worker import SLOT_COUNT, Worker
 BUDGET_STEP = 4000
 SMALL_DEPOSIT = 2500
 LOST_RESPONSE_RATIO = 0.1
+UPGRADE_LOST_RESPONSE_RATIO = 0.3  # Routers of both releases serve for only about 30 s.
 # The key's id, its wallet, its number of users, and its limits. Only the first three exist at cluster version 1.
 KEYS = [
     ("open", "first", 12, {}),
@@ -222,7 +223,8 @@ class ApplicationLoad:
         """Fail as the network between an SDK and the proxy can, so that the SDK retries an answer that is charged."""
         request = response.request
         can_retry = request.method == "POST" and int(request.headers["X-Stainless-Retry-Count"]) < 2
-        if can_retry and response.status_code == 200 and self.random.random() < LOST_RESPONSE_RATIO:
+        lost_ratio = LOST_RESPONSE_RATIO if self.record.features_time else UPGRADE_LOST_RESPONSE_RATIO
+        if can_retry and response.status_code == 200 and self.random.random() < lost_ratio:
             await asyncio.sleep(self.random.choice([0, 0.5, 1.5]))
             raise httpx2.ReadError("the response was lost", request=request)
 

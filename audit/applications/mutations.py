@@ -34,7 +34,7 @@ def list_application_mutations(record: ApplicationRecord, faults: FaultRecord) -
     yield "status", call.attempts, 0, Attempt(LATER_TIME, LATER_TIME + 1, 404, "not_found")
     yield "retention", final.reading, "end", None
     yield "idempotency", call.reread, "receipt", "nf_other"
-    yield "fencing", final.details["assignments"][-1], "worker_id", "other-w31"
+    yield "fencing", final.details, "assignments", [final.details["assignments"][0] | {"worker_id": "other-w31"}]
     yield "reported_usage", answer.usage, "charged_credits", row["charged"] + 1
     yield "charge", row, "charged", row["charged"] + 1
     yield "price", row, "output_credits_per_token", 1000
@@ -66,14 +66,14 @@ def list_application_mutations(record: ApplicationRecord, faults: FaultRecord) -
     tool_call = tool_use.answers[-1].tool_calls[0]
     yield "call_ids", tool_call, "call_id", "call_other"
     yield "sdk_answer", tool_call, "arguments", tool_call.arguments + "}"
-    for name in ("response_format", "tool_choice"):
+    for name, reason in [("response_format", "stop"), ("tool_choice", "tool_calls")]:
         structured = find_call(
-            lambda call, name=name: (
-                name in call.body and call.body["model"] == SIMULATED_MODEL and call.reread.finish_reason != "length"
+            lambda call, name=name, reason=reason: (
+                name in call.body and call.body["model"] == SIMULATED_MODEL and call.reread.finish_reason == reason
             )
         )
         event = record.final_streams[structured.reread.receipt].reading.events[0]
-        yield "valid_structure", event, "texts", [text.replace(":", ";") for text in event.texts]
+        yield "valid_structure", event, "texts", [text.replace("{", "[") for text in event.texts]
 
     keys = {key.key_id: key for key in record.keys}
     budget_key = keys["budget"]
