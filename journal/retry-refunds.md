@@ -91,3 +91,11 @@ A wallet overpays in total only if its lost answers alone exceed the budget: wha
 - A refused retry that is still queued when its router stops causes no refund.
 
 It deleted the exchange of outcomes between processes, the verification of other calls' readers, and half of `api/openai/retries.py`.
+
+## The digest is a stored format
+
+The call's digest was that of the parsed body, defaults included. Tool calls added and moved fields, so during a rolling upgrade from 0.5.0 a retry on the other release refunded nothing.
+The independent check found two calls that paid twice. The upgrade's own test had not, and the schema check does not see a digest.
+
+A digest of the raw body would never change again, but it could start only with a cluster version, and a call across that switch would still pay twice. So `call_digest.py` fixes the order of 0.5.0's fields,
+and appends others only if they are set. A test pins both this digest and the idempotency key's hash to values from 0.5.0. It showed one more difference, which stays: the hash now covers ignored tools.

@@ -206,10 +206,12 @@ class OpenAiBodyDecoder(Generic[BodyT]):
     def __init__(self, body_type: type[BodyT]) -> None:
         self._decode = msgspec.json.Decoder(body_type).decode
 
-    def decode(self, body: bytes) -> BodyT:
+    def decode(self, body: bytes) -> tuple[BodyT, object]:
+        """Also return the tools as they were sent, for `compute_call_digest`."""
         if b"null" in body:
             body = msgspec.json.encode({name: value for name, value in _decode_fields(body).items() if value != _NULL})
-        return self._decode(body)
+        parsed_body = self._decode(body)
+        return parsed_body, parsed_body.tools and msgspec.json.decode(_decode_fields(body)["tools"])
 
 
 def join_texts(texts: Iterable[str]) -> str:
