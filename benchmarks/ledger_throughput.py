@@ -274,9 +274,12 @@ async def measure_step(
         cpu_before = {name: read_cpu_seconds(process) for name, process in servers.items()}
         wal_position = await connection.fetchval("SELECT pg_current_wal_lsn()")
         # Unlike CHECKPOINT, a backup starts one that is spread over time, as a timed checkpoint is.
-        sql = "SELECT pg_backup_start('benchmark');" * step.starts_checkpoint + "SELECT pg_sleep(1e6)"
-        with contextlib.suppress(TimeoutError):
-            await connection.execute(sql, timeout=step.measured_seconds)
+        # Its query holds a snapshot, which keeps the vacuum from removing rows, so none runs for longer than that.
+        end_time = time.monotonic() + step.measured_seconds
+        if step.starts_checkpoint:
+            with contextlib.suppress(TimeoutError):
+                await connection.execute("SELECT pg_backup_start('benchmark')", timeout=step.measured_seconds)
+        await asyncio.sleep(end_time - time.monotonic())
         wal_byte_count = await connection.fetchval("SELECT pg_current_wal_lsn()") - wal_position
         await connection.close()
         cores = {
