@@ -43,7 +43,8 @@ async def replace_page(database, name, row):
 
 
 async def store_dirty_pages(service):
-    await service.commit(protocol.CreateWallets([f"wallet-{time.monotonic_ns()}"]))
+    """The new wallet has the same id in each run, because a random one could make the page under test dirty again."""
+    await service.commit(protocol.CreateWallets([f"wallet-{service.storage._cache.head.sequence}"]))
 
 
 async def run_operations(start_service, database, *operations):
