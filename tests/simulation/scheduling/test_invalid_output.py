@@ -247,7 +247,7 @@ def test_request_on_which_every_generator_fails_quarantines_no_worker(seed):
 
     cluster.run_until(lambda: client.is_finished)
 
-    assert client.end.reason == "no_replacement" and not list_quarantined_ids(cluster)
+    assert client.end == ("no_replacement", len(client.token_ids)) and not list_quarantined_ids(cluster)
 
 
 @pytest.mark.parametrize(("answer_length", "token_count"), [(1, 1), (10, 10), (1000, 100)])
