@@ -363,7 +363,7 @@ The source was read for the simulated model's entry and limits, for the fields o
 
 | Source | Checked under faults | Not checked here |
 |---|---|---|
-| The brief | Exact continuation and resume, durability, an explicit end, the 10 s, one exact bill, no negative wallet, fencing and pay | The peak, the cascade after a mass loss, and 8,000 settlements a second, which [the benchmarks](../docs/benchmarking.md) cover |
+| The core promises | Exact continuation and resume, durability, an explicit end, the 10 s, one exact bill, no negative wallet, fencing and pay | The peak, the cascade after a mass loss, and 8,000 settlements a second, which [the benchmarks](../docs/benchmarking.md) cover |
 | Guarantees | Idempotency, free calls without an answer, the pause of billing, the resume window, re-attachment, retention, deletion, response times, recovery from old and empty disks | Revocation, forced closes and restores, which only the directed scenarios cover |
 | OpenAI's APIs | Answers, usage, `stop`, retries and their refunds, resuming by hand, closing, references to earlier turns, no error from a failed worker or a planned restart | Our transports, other SDKs, reasoning |
 | Tools and schemas | Validity across handoffs and dishonest workers, `tool_choice`, `parallel_tool_calls`, stable call ids | The formats `llama3` and `mistral`, the limits on schemas |
