@@ -156,10 +156,16 @@ async def open_llama_scorer(
     """Raise ConfigError unless `program` and `model_file` compute what the workers of `model` do."""
     if (program_path := shutil.which(program)) is None:
         raise ConfigError(f"audits of model={model.name!r} need llama.cpp, but there is no {program=}")
+    thread_count = thread_count or _count_cores()
     async with AsyncExitStack() as resources:
         try:
             directory = create_server_directory()
-            options = (*_SERVER_OPTIONS, *(model.source.server_options if model.source else ()))
+            options = (
+                *_SERVER_OPTIONS,
+                "--threads",
+                str(thread_count),
+                *(model.source.server_options if model.source else ()),
+            )
             client = await resources.enter_async_context(run_llama_server(program_path, model_file, options, directory))
             verifier = WeightsVerifier(client.url, directory, is_trusted=True)
             loaded_model = await examine_model(client, model_file, verifier)
@@ -172,7 +178,7 @@ async def open_llama_scorer(
         matcher_pool = resources.enter_context(closing(MatcherPool(tokens, {*control_token_ids, *stop_token_ids})))
         # One thread runs all calls in their order, so `close` follows a cancelled call that is still running.
         executor = resources.enter_context(ThreadPoolExecutor(1))
-        arguments = Path(program_path), model_file, _get_worker_context_tokens(model), thread_count or _count_cores()
+        arguments = Path(program_path), model_file, _get_worker_context_tokens(model), thread_count
         context = await asyncio.wrap_future(executor.submit(LlamaContext, *arguments))
         resources.push_async_callback(lambda: asyncio.wrap_future(executor.submit(context.close)))
         yield LlamaScorer(model, loaded_model, client, tokens, stop_token_ids, matcher_pool, context, executor)
