@@ -98,6 +98,9 @@ If the old primary stays down and the other two have a round trip of 600 ms, res
 PostgreSQL always streams from the start of a segment. Giving the standby the history file first could save the old timeline's pass, which by calculation leaves about 10 s. That still misses the aim, and changes the files on which
 the election's safety rests, so it was not built.
 
+A later calculation went further, and was not built either. The new primary could switch its segment at once, and the standby could fetch the history file and its few missing bytes over a connection that is already open. That avoids both passes.
+But the WAL receiver still needs six round trips to connect, and the first batch five or six in TCP's slow start, which the passes had paid for. With the election and the fetch, that is about 9 s.
+
 ## The model
 
 `tests/model/ledger_election` runs the product's `advance_voter` on three nodes, with delayed, queued and cut heartbeats, restarts with any earlier
@@ -126,6 +129,7 @@ at a node's start. That server's shutdown waits until its standby confirms exact
 needed it. A standby now connects only to a primary (`target_session_attrs`), and that shutdown has a timeout.
 
 After that fix, `--seed 2 --rounds 48` recovered in every round, after 5.8 s in the median and 38 s at most, and lost or doubled nothing. That was before [rows moved to buffers](ledger-throughput.md).
+With the tree of pages and [the second round](ledger-throughput.md#second-round), `--seed 3 --rounds 24` recovered in every round too, after 3 to 31 s on three busy cores, and lost or doubled nothing.
 
 ## What failed on the way
 

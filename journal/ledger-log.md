@@ -89,6 +89,24 @@ answered without that batch or page. A stored page holds hundreds of wallets or 
 
 Of eight defects that we put into the log's code, the first tests found five. The other three now fail a test too.
 
+## Receipts by column
+With a price, a user and a diagnosis, a receipt took 92 bytes in its page. That is about 218 on disk, and misses half of 0.4.0's 390. These are 71,000 receipts of the benchmark, in their 300 pages:
+
+| Encoding | Bytes for each receipt |
+|---|---|
+| Rows, at zstd's levels 1, 3 and 9 | 92.1, 90.8, 90.2 |
+| Columns in one block | 86.0 |
+| **Columns, with a new block after each 2,000 bytes** | **78.0** |
+| The same at level 3 | 77.4 |
+| Rows, and the chosen columns, with a random key id for each wallet and random token counts | 107.9, 88.7 |
+
+A block has one Huffman table, so random digests and decimal digits had shared one. A compiled loop transposes the page's MessagePack elements without decoding them. That costs about 1 µs for each stored receipt, and 0.8 for each one that a scan reads.
+A page whose rows differ in their number of fields is stored by row. Dropping the two digests after two hours would save 35 bytes, but each page would have to pass through the log again.
+
+In a run of 14 minutes with 1 million wallets, both copies of `pages` grew by 431 MB while the stored receipts went from 1.0 to 2.9 million. The payloads of one copy grew by 192 MB, so PostgreSQL adds 12%.
+Receipts and their index by wallet were 83 bytes each of that, which gives **187 bytes on disk**, or about 210 with varied key ids and token counts. The rest was mostly the index of idempotency keys, which stops growing after two hours. With it, the files grew by 222 bytes for each receipt.
+Both copies of `batches` levelled off at 0.6 GB, and grew to 1.0 GB when other work slowed the service, probably because at least 1,200 batches are kept.
+
 ## The run that did not end
 The benchmark's primary had neither a replication slot nor `wal_keep_size`. The base backup of the second standby switches the WAL segment and runs a checkpoint, which removes the segment that the first standby
 is about to stream. That standby then never becomes synchronous, and `require_standbys` waited for it without a timeout. The race does not depend on the log. A ledger node keeps 4 GB of WAL, and clones a standby that is further behind.
