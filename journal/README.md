@@ -52,6 +52,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Alternating reads](alternating-reads.md) | Half of the decoding workers in each tick, instead of a longer tick |
 | [Send windows](send-windows.md) | Workers that send in phase with the reads, and what that costs |
 | [The boundary of the kernels](kernel-boundary.md) | Cheaper kernel calls and ACKs, where a token's time and packets go, and what stands in the way |
+| [Costs of many processes](many-processes.md) | What the peak's profiles show, and the repeated steps that were removed |
 | [Cheaper routers](cheaper-routers.md) | The cost of 0.5.0's fixes, two regressions, a tick of 80 ms, and two followers |
 | [Delayed ACKs](delayed-acks.md) | Verifying a reader without waiting 40 ms |
 | [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |

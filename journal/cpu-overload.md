@@ -47,9 +47,20 @@ The new side has the release's other savings too. The machine's load average ros
 | Refusals | 278; 38; 16 | 11,847; 9,686; 10,633 |
 | Requests open at the end | 15,430; 16,050; 16,770 | 2,327; 5,072; 4,906 |
 
-That demand is three to four times what was delivered, and in two runs the queue still overflowed. Clients that retry for ever then still accumulate, only more slowly. The bug's own command, on cores at full speed, was not repeated.
+That demand is three to four times what was delivered, and in two runs the queue still overflowed. Clients that retry for ever then still accumulate, only more slowly. [The bug's own command](#the-bugs-command-again) ran later.
 Unit tests on a simulated CPU clock cover each of the four changes. No test closes the loop with retrying clients.
 
 ## Newest first harmed users during a flood
 The queue also reversed its order when an anonymous flood from the users' address made items expire. The flood's new connections then overtook each user's. In `floods.many_headers` the slowest
-request took 3.0 to 4.8 s in six runs, against 2.8 to 3.1 s without the reversal, and the scenario failed once. The order is now reversed only if users cause at least a tenth of the queue's work. The overload was not measured again.
+request took 3.0 to 4.8 s in six runs, against 2.8 to 3.1 s without the reversal, and the scenario failed once. The order is now reversed only if users cause at least a tenth of the queue's work.
+
+## The bug's command again
+It offers three processes about 400,000 tokens/s. It ran at 676d3cc4, after that last change, with eight load processes on a quiet 32-core AMD EPYC virtual machine, beside four other clusters. All three runs were valid and had no violation.
+
+| Seed | Tokens/s from 20 to 45 s | From 35 to 40 s | Refused | Retries until 45 s | First token p99, s |
+|---|---|---|---|---|---|
+| 7102 | 260,000 | 256,000 | 39% | 3 | 3.9 |
+| 7103 | 256,000 | 248,000 | 32% | 12 | 3.2 |
+| 7104 | 283,000 | 256,000 | 28% | 5 | 3.5 |
+
+So the throughput holds, and the excess gets 429. f04e40aa ran alternately with it, and delivered 261,000, 243,000 and 323,000 tokens/s.

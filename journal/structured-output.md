@@ -66,7 +66,7 @@ llguidance's lenient mode still refuses 64-bit bounds and many patterns, so one 
 Clamping a wide bound to 2⁵³ would keep answers valid, but would force a wrong value where a 64-bit id is meant.
 
 The caches of compiled grammars were first shared by all wallets. A request without credits then learned from its 402, after 7 to 34 ms instead of 130 to 332, that another wallet uses 50 given tools.
-They are now kept by wallet, so each wallet's first use of a schema on a process costs about 10 ms in a child process.
+They are now kept by wallet, so each wallet's first use of a schema on a process has [a cost of its own](#a-wallets-first-use).
 
 ## Costs
 
@@ -116,8 +116,46 @@ The grammar processes took 7 to 9 µs of that. In the first round, tools exceede
 
 The slow streams completed. The endless ones failed after 35 to 85 s, because each may use 3 s of its wallet's process.
 
+## A wallet's first use
+
+**The ratios above were too low.** The benchmark lists a router's processes every 2 s, so it missed the compilers, which lived for 10 ms. In `evening-peak` nearly every request is its wallet's first on that process.
+`perf` counted all processes of three routers for 10 s: 13.3 s in the routers, 4.0 s in the verifiers, 1.4 s in the fork servers, and **9.4 s in short processes.** So a constrained token cost over twice a plain one,
+and that run refused 15% of its requests, most while it started.
+
+Sharing compiled grammars among wallets would remove most of that in this workload, and reopen the leak above. So the first use became cheap instead.
+
+| Change | Before | After |
+|---|---|---|
+| A compiler process serves one request after another, until it holds 64 MiB. | A fork with its page faults and exit, about 6 ms | None |
+| One JSON value is compiled from llguidance's JSON form. Its Lark parser builds its own lexer for every grammar, which takes 0.8 ms even for `start: "a"`. | Compiling 2.4 ms; a matcher 1.0 ms | 0.55 ms; 0.12 ms |
+| The verifier's heap is on huge pages. | 2.0 ms for an answer of 600 tokens, with cold caches | 1.6 ms |
+| A proposal waits for its tick's verdicts, unless the previous ones were late. | Median added latency 123, 126 ms | 70 to 77 ms, against 57 to 60 without a schema |
+| Small schemas are not compiled a second time together. The rules around them are checked once for all wallets. | 2.8 ms for one tool | 0.8 ms |
+| Text before a call is checked as UTF-8 without the start of a trigger. The matcher is created for the first other run. | 4.3 ms for an answer in text | No matcher |
+
+The JSON form has no `no_forcing`, so it uses llguidance's own byte tokenizer, which is not canonical and therefore forces nothing. Tests compare both shortcuts with the Lark grammar. The last one does not apply to
+answers with reasoning or a schema, to Llama 3, or after a `<` or a character that is split between runs.
+
+The first four changes (676d3cc4) ran alternately with f04e40aa on a quiet 32-core machine, with seeds 7102 to 7104: `evening-peak --tls --scale 0.04`, four clusters of three routers side by side, on five cores each.
+
+| Routers' µs per token, with grammar processes | f04e40aa, without its compilers | 676d3cc4 | Its ratio |
+|---|---|---|---|
+| Native API, plain | 16.8, 14.7, 14.0 | 16.5, 14.0, 14.3 | |
+| - with a schema | No end within 150 s; 24.2, 22.6 | 22.7 (invalid), 20.5, 21.1 | **1.38, 1.46, 1.48** |
+| - its first token p50, s | 4.9, 1.8 | 1.23, 1.14, 1.13 | |
+| Chat Completions, plain | 17.1, 15.9, 14.6 | 15.8, 14.8, 15.3 | |
+| - with a tool, and an answer in text | No end within 150 s in any run | 30.9, 30.3, 30.1 | **1.96, 2.05, 1.97** |
+
+That last row led to the last two changes. RESULT
+
+| Tried | Result |
+|---|---|
+| A vocabulary of all pairs of bytes, which halves llguidance's work for each token | A third less with warm caches, but only 10% with cold ones. Not kept. |
+| One lexer for all wallets, as a bound | 7 to 17% less in the verifier |
+
 ## What remains
 
-- Verified tokens wait for the next tick. Sending them for verification right after the read, and waiting briefly before the proposal, could save it.
+- A wallet's first use of tools still parses one Lark grammar in the verifier, at its first call or with reasoning. Large tools are also parsed once in the compiler.
+- Verdicts that miss their tick still set the added latency's p99, at 165 ms against 117.
 - A simulated worker compiles a grammar in its event loop, so a schema that takes long delays that worker's other streams once.
 - More than eight isolated wallets share processes, and can then delay each other.

@@ -69,10 +69,30 @@ A busy process often has a sealed segment beside its open one. Commit 70b50ad9 s
 Run 5 did not confirm that. Three of its eight segments started to serve only after 0.6 s, probably because a first commit then waits for the other successor, which is already flooded. That was not traced.
 The gain would also hold only for about 25 s of each 60, and the workload's kill happens to fall when the two segments are equal.
 
+## The successor with more headroom
+The slowest machine set the p99 twice, although the other follower had the same state. Both followers already compete in a pre-vote, in which the members' order broke the tie. Now each request also carries
+its sender's busy ratio, and the second follower wins if it is less busy by 0.08. Ratios below 0.5 count as 0.5, so a quiet cluster keeps the order that spreads a router's segments.
+
+Each side keeps the value with which it began to compete. With present values, or with those of the gossip, the two could rank each other differently, and both yield or neither. A request of an earlier release has no
+ratio, and then both use the order. A longer log still wins, so safety is not involved.
+
+| `python -m benchmarks.takeover --routers 16 --streams 940 --first-slowdown 1.4`, seeds 21 to 23 | Stall p50, s | p99 |
+|---|---|---|
+| The first follower takes over (`--hide-busy-ratios`) | 1.19, 1.14, 1.21 | 1.42, 1.35, 1.47 |
+| **The less busy one does** | **0.84, 0.84, 0.84** | **1.09, 1.06, 1.09** |
+| No slow follower (seed 21) | 0.74 | 1.04 |
+
+That is the model, with the first follower 84% busy and all others 60%. It gains nothing if both followers are slow.
+
+## Standbys of inherited streams
+A real successor of about 340 streams was sampled for 1.2 s after a kill in a storm, among five routers. About 22% of its samples were for the takeover, or 0.5 ms for each stream, as the model assumes.
+**Another 3% were searches for warm standbys,** which every inherited stream began as soon as its reader returned. They now wait until the successor's busy time has ended, and then start by their rank, 96 a second.
+Priority streams do not wait, and neither does any stream while the fleet is calm, when few qualify. The gain in the stall was not measured.
+
 ## Not built
 | Option | Why not |
 |---|---|
 | Two open segments with the same followers, one for each of them to take over | It halves each successor's messages, and the earlier finding that this does not help came from the wrong costs. But each is then the other's only follower, and a second entry in every tick costs about 1.5% of all CPU time, by calculation. |
-| Choosing the followers by their machines' headroom | The slowest machine set the p99 twice. It is the next thing to try. |
+| Choosing the followers by their machines' headroom, when a segment opens | That knowledge is up to a minute old at the kill, and each change of followers seals a segment. [The election](#the-successor-with-more-headroom) uses the present values. |
 | One subscription instead of two | The second proves that the client is still there, and billing depends on it. |
 | Finishing the first streams before starting the next | It would halve the median, and leave the p99. |
