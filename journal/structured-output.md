@@ -146,7 +146,15 @@ The first four changes (676d3cc4) ran alternately with f04e40aa on a quiet 32-co
 | Chat Completions, plain | 17.1, 15.9, 14.6 | 15.8, 14.8, 15.3 | |
 | - with a tool, and an answer in text | No end within 150 s in any run | 30.9, 30.3, 30.1 | **1.96, 2.05, 1.97** |
 
-That last row led to the last two changes. RESULT
+That last row led to the last two changes. They were timed only on four cores of a busy machine, at scale 0.03, one kind after another for 15 s each, unchecked and with a late load generator.
+Two earlier rounds, at load averages of 80 to 138, delivered as little as a tenth of the tokens and are left out.
+
+| µs per token at b2c3f47e, seeds 7113 to 7115 | Plain | Constrained | Of that, grammar processes | Ratio |
+|---|---|---|---|---|
+| A schema | 36.6 (disturbed), 16.0, 15.4 | 25.5, 23.3, 23.9 | 6.0, 5.4, 5.6 | 1.46, 1.55 |
+| A tool, and an answer in text | 15.9, 17.2, 18.0 | 18.9, 23.2, 25.5 | 2.4, 2.7, 3.0 | 1.19, 1.35, 1.42 |
+
+**So a schema is at about the limit of 1.5, and not clearly under it.** Three quarters of its grammar processes' time is the verifier, and most of that is llguidance. Answers that are calls were not timed.
 
 | Tried | Result |
 |---|---|
