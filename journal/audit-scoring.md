@@ -54,6 +54,8 @@ Both rules are needed. Two answers of the 135M model were loops of about 20 dist
 The liars' answers ignored the stop token to reach 600 tokens, which favors such loops. Only 42 honest answers had 600 tokens, because generation was our bottleneck at about 25 tokens/s per core.
 No failure in 258 windows bounds the honest rate only at about 1% (95% confidence); the distance to the limits is the better evidence. We did not measure a GPU, a larger model, tool calls, or a stop at the most plausible position.
 
+`nobleflow calibrate` on 57 answers, scored by build 9222 instead, took three minutes and gave 0.00996 and 1.59. So the limits vary with the sample, and these too exceed every honest value above.
+
 On a cluster (`examples/llama_handoff/audit.py`), a proxy answered the fingerprint and the probe from Q8_0, and the streams from Q4_0. Two answers of 300 tokens convicted its worker. It lost all 1,243 credits, and five streams were refunded.
 The two honest workers passed through a server's and a router's crash, and one of them through a handoff to the liar, without a failure.
 
@@ -71,7 +73,7 @@ The first change saves 0.6 ms at 3,000 tokens, also for a seed without audits. T
 each call parses the whole context as JSON and renders it as text again. Only a sampler inside the server's process would remove that.
 
 With the 360M model on four idle cores, a step took 13.2, 11.2 and 12.1 ms plain, and 14.2, 12.8 and 14.1 ms auditable. Two streams took 24.1, 21.9 and 21.8 against 27.0, 24.8 and 24.8, and four took 62.8, 60.7 and 55.6 against 68.3, 57.6 and 67.4.
-So the draw costs 11 to 17%, which is about 40 times the audits themselves. A GPU may lose more, because calls of one token that arrive apart are not batched. We could not measure that.
+So the draw costs 11 to 17%, which is about 40 to 55 times the audits themselves. A GPU may lose more, because calls of one token that arrive apart are not batched. We could not measure that.
 
 ## Wrong guesses
 
