@@ -114,7 +114,7 @@ That model is not in the repository. It has 1,250 workers and no wrong router. T
 A cost for writing to a cache that turns over quickly lost 2 points. The changed costs and thresholds scale with the share of later turns, so single-turn traffic is placed as before.
 
 **Wrong routers.** With three routers, 12% of the later turns reach another one. A process stopped sharing its index with the neighbors once it batched at all, at a few percent of its CPU. It now shares below 33%, which the peak exceeds.
-So the small runs profit and the peak does not, where 5% of the turns reach another router.
+So the small runs profit and the peak does not, where 5% of the turns reach another router. With `router_choice = "random"` at scale 0.005, the hits of `conversations` rose from 20 to 54%, and 18% of the streams are relayed.
 
 Real processes at scale 0.01, with each workload's own seed, in percent of the later turns. The histories do not show evictions, so a miss whose holder was full may have been evicted too, as most in the long workload were.
 
