@@ -355,7 +355,7 @@ The source was read for the simulated model's entry and limits, for the fields o
 | Faults rarely lose a charged response: none of 1,116 receipts was refunded in the first run. | One response in ten is dropped before the SDK sees it. | About 40 retries a run now need a refund. |
 | A price changes while a request is in flight. | The receipt must have a price that the file had during the call or 4 s before it, and then all its amounts must follow from that price. | The manual allows both prices during a change. |
 | A verdict must not rest on a check that never ran. | A promise whose first check has no case is `NOT CHECKED`, which fails the command. | |
-| A checker that cannot fail | The command mutates its own record, in over 50 ways. | All were detected in each run. |
+| A checker that cannot fail | The command mutates its own record, in over 50 ways. | All were detected, except once, when a mutation chose an answer without a structure. It now requires one. |
 
 ### The promises
 
@@ -377,15 +377,18 @@ The source was read for the simulated model's entry and limits, for the fields o
 | | Found by | What happened | Afterwards |
 |---|---|---|---|
 | 46 | Seed 1 | The billed prompt with tools was one or two tokens above the manual's formula, which did not say which JSON counts. The routers drop `strict` and add an empty `description`. | The manual says so. |
-| 47 | Seeds 2 and 7 | A 503 took up to 5.5 s, because the wait for the revocations precedes the deadline of 4 s. | [responses-1](bugs/responses-1-revocation-wait-is-added.md) |
+| 47 | Seeds 2, 7, 13 and 14 | A 503 took up to 5.5 s, because the wait for the revocations precedes the deadline of 4 s. | [responses-1](bugs/responses-1-revocation-wait-is-added.md) |
 | 48 | Seed 7, with wrong clocks | A conviction selected streams by their dates. After the ledger's clock had stepped back, it reversed streams from before the worker's last pass. By reading, correct clocks also let it miss a stream that the liar took over, if that was created before the last pass. | Fixed: it goes by the order of the settlements. |
 | 49 | The same run | The ledger's clock stepped 300 days ahead, so a worker counted as idle for a week. 1,128 withheld credits were paid out, and three clawbacks were then refused. | Fixed: it goes by the running time. |
+| 50 | Seeds 12 and 11 | During the upgrade, four calls paid twice, because their lost attempt and its retry had reached routers of different releases. The digest that links them was made from the parsed body, whose fields had changed. A script with one upgraded router got no refund in 8 of 8 such cases, in both APIs and both directions. | Fixed in fc0d466c. The script gets 8 of 8, and the next upgrade passed. |
 
-No run lost, repeated or misattributed a token, gave an invalid structure, or charged a wrong amount for a stream.
+No run lost, repeated or misattributed a token, or gave an invalid structure.
+Finding 50 came only after three upgrades with lost responses had passed the same check, because both releases serve for only about 30 s. Three responses in ten are now lost during an upgrade.
 Our first report of finding 48 said that users had paid for garbage. The worker's log showed that those answers were from its honest time.
 
 The check itself was wrong three times. It refused a `paid` claim for the earlier epoch of a worker that had continued its own stream, which the protocol allows.
 It expected a prompt's count in receipts from before the log. And it counted one killed PostgreSQL twice, because a second log line quotes the first.
+In two runs, paused worker processes died, in the second visibly of SIGHUP. The shell that had started the check in the background had just ended, and a paused `sleep` got that signal in the same way.
 With wrong clocks, it no longer checks usage reports and rates, which depend on the date by design.
 
 ### Runs
@@ -404,6 +407,11 @@ All used TLS and four cores of a machine with a load average of 20 to 75. The fi
 | 8 | `release` | 6,124 | Passed |
 | 9 | Audits, two processes, 300 s, after the fixes | 3,363 | Passed |
 | 7 | Audits and `--changes`, after the fixes | 2,109 | Passed |
+| 11 | Upgrade with audits | | Not counted: the load failed on a paused worker that had died. |
+| 12 | `release` | 5,064 | Finding 50 |
+| 11 | Upgrade with audits and two processes | 3,091 | Finding 50. Workers of 0.5.0 exited once their model was audited, as the manual says. |
+| 13 | Audits | 1,561 | Finding 47 |
+| 14 | `release` at 91f04631, after the last fix | 6,484 | 26 promises held. The other two failed through finding 47 and the SIGHUP above. |
 
 Zero to two calls of a run with faults were charged although they got no answer. Each had lost its response, and then got only the proxy's own 503 while routers were down, which the manual states. They count as inconclusive.
 
