@@ -54,6 +54,7 @@ With the real templates of Qwen 2.5 and 3, Llama 3.1 and 3.2 and Mistral Nemo, t
 Adding a conversation with tools to the fingerprint would have refused every earlier worker. So its hash is a separate part, and a worker with another one loses only the capability.
 
 Granite 4.0 350M is trained for tools. On it, the OpenAI SDK's `parse()` and a streamed call (three times each), the Agents SDK, LangChain's `bind_tools` and `with_structured_output`, and pydantic-ai each gave valid output and an exact charge through a worker's and a router's crash.
+So did the Vercel AI SDK, twice with `Output.object` through Chat Completions, and twice with a streamed tool loop through Responses.
 
 ## Does a continuation equal the uncut answer?
 
