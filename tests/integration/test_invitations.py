@@ -54,7 +54,7 @@ async def test_volunteer_joins_once_and_reads_its_standing_across_crashes(probe:
     stream = await probe.start_stream(ENDLESS)
     await probe.add_scripted_worker()
     volunteer.process.kill()
-    await wait_until(lambda: has_handoff(probe, stream))
+    await wait_until(lambda: has_token_after_handoff(probe, stream))
     await probe.cancel_stream(stream)
     await probe.wait_for_settlement(stream.receipt)
     cause = (await probe.inspect_stream(stream.receipt))["assignments"][1]["cause"]
@@ -84,8 +84,10 @@ async def test_volunteer_joins_once_and_reads_its_standing_across_crashes(probe:
     assert (row["volunteer_count"], row["is_revoked"]) == (1, True)
 
 
-async def has_handoff(probe: Probe, stream) -> bool:
-    return len(await probe.list_assignments(stream)) > 1
+async def has_token_after_handoff(probe: Probe, stream) -> bool:
+    """The replacement was never enrolled, so the ledger lists it only once it has earned something."""
+    document = await probe.inspect_stream(stream.receipt)
+    return any(document["token_count"] > entry["start_offset"] for entry in document["assignments"][1:])
 
 
 async def test_limit_is_exact_while_a_router_and_the_ledger_crash(probe: Probe) -> None:
