@@ -158,3 +158,4 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Old formats](old-formats.md) | Where the data of earlier releases is converted, and why it is not rewritten |
 | [The time of the test suite](ci-time.md) | More processes, orders that gained nothing, and two causes of rare failures |
 | [Stalls in a split](split-stalls.md) | Why workers with streams on both sides set the p99, and two remedies that failed |
+| [The timings of release 0.6.0](release-timings.md) | Alternating runs against 0.4.0 and the first working version, with the disturbed and invalid ones |
