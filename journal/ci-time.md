@@ -22,7 +22,7 @@ The orders were compared in a model of xdist's work stealing, with those duratio
 | 24 processes instead of 12 | 1,471 s to 760 s in the model | Chosen. A machine with fewer cores runs one process for each. |
 | The longest tests first | 760 s to between 750 and 762 s, for four lists of tests | Not built. Work stealing is already within 9% of the ideal. |
 | The same for `make check` | 219 s to 193 s, against an ideal of 159 s | Not built. It hands out one test at a time instead, and the unit tests last, which needs no list. With two at a time, a process's queue grows. |
-| `make check` runs only the first seeds of the two longest sweeps, and `make test` all of them | 50 of their 75 tests, and about 2,000 of the 5,000 s | Chosen. A change that breaks one seed in 20 now shows only in `make test`. |
+| `make check` runs only the first seeds of the two longest sweeps, and `make test` all of them | 50 of their 75 tests, and about 2,000 of the 5,000 s | Chosen. `make check` took 134 s on 32 idle cores, against 205 s before. A change that breaks one seed in 20 now shows only in `make test`. |
 | Installing the tools beside the Python packages, and compiling the kernels beside the native module | The tools took 52 s and both compilations 51 s, of 209 s. The gain was not timed. | Chosen. Lint now also runs beside the tests, and `make install` runs once instead of twice. |
 | A shared cluster for tests without faults | One start, of 3 to 8 s, for each test | Built, and used by 15 existing tests. Most others kill nodes, add scripted workers, or assert cluster-wide lists. |
 | A higher threshold for the garbage collector in simulations | 40.1 to 37.6 CPU seconds for one test | Not built. The rest of the profile is flat. |

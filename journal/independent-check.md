@@ -377,7 +377,7 @@ The source was read for the simulated model's entry and limits, for the fields o
 | | Found by | What happened | Afterwards |
 |---|---|---|---|
 | 46 | Seed 1 | The billed prompt with tools was one or two tokens above the manual's formula, which did not say which JSON counts. The routers drop `strict` and add an empty `description`. | The manual says so. |
-| 47 | Seeds 2, 7, 13 and 14 | A 503 took up to 5.5 s, because the wait for the revocations precedes the deadline of 4 s. | [responses-1](bugs/responses-1-revocation-wait-is-added.md) |
+| 47 | Seeds 2, 7, 13, 14 and 21 | A 503 took up to 5.5 s, because the wait for the revocations precedes the deadline of 4 s. | [responses-1](bugs/responses-1-revocation-wait-is-added.md) |
 | 48 | Seed 7, with wrong clocks | A conviction selected streams by their dates. After the ledger's clock had stepped back, it reversed streams from before the worker's last pass. By reading, correct clocks also let it miss a stream that the liar took over, if that was created before the last pass. | Fixed: it goes by the order of the settlements. |
 | 49 | The same run | The ledger's clock stepped 300 days ahead, so a worker counted as idle for a week. 1,128 withheld credits were paid out, and three clawbacks were then refused. | Fixed: it goes by the running time. |
 | 50 | Seeds 12 and 11 | During the upgrade, four calls paid twice, because their lost attempt and its retry had reached routers of different releases. The digest that links them was made from the parsed body, whose fields had changed. A script with one upgraded router got no refund in 8 of 8 such cases, in both APIs and both directions. | Fixed in fc0d466c. The script gets 8 of 8, and the next upgrade passed. |
@@ -412,6 +412,7 @@ All used TLS and four cores of a machine with a load average of 20 to 75. The fi
 | 11 | Upgrade with audits and two processes | 3,091 | Finding 50. Workers of 0.5.0 exited once their model was audited, as the manual says. |
 | 13 | Audits | 1,561 | Finding 47 |
 | 14 | `release` at 91f04631, after the last fix | 6,484 | 26 promises held. The other two failed through finding 47 and the SIGHUP above. |
+| 21 | `release`, on the final source and a quieter machine | Not counted | 27 of 28 promises held. Three responses took 5.1 to 5.5 s, which fits finding 47. |
 
 Zero to two calls of a run with faults were charged although they got no answer. Each had lost its response, and then got only the proxy's own 503 while routers were down, which the manual states. They count as inconclusive.
 
