@@ -72,3 +72,18 @@ The storm ran alternately: 20.1, 18.8 and 18.6 µs against 25.5, 25.8 and 23.5, 
 | The killed router's streams, stall p99, s | 0.89, 0.87, 0.86 | 0.86, 0.96, 0.82 |
 
 Side by side, both versions suffer the same disturbance, and the ratios of that series span 0.03. Those of this one span 0.28. A ratio so close to its target needs that method or more rounds.
+
+## The last changes by themselves
+Did the killed router's longer stalls come with the [takeover by headroom](many-processes.md)? The same storm and seeds ran alternately at f04e40aa and 03ad260b, on an undisturbed host.
+All six runs were valid, without a violation. Each cell has the three seeds.
+
+| | f04e40aa | 03ad260b |
+|---|---|---|
+| Server µs per token | 21.0, 20.0, 19.1 | 19.7, 19.2, 18.9 |
+| The killed router's streams, p50, s | 0.78, 0.62, 0.57 | 0.79, 0.73, **0.96** |
+| Their p99, s | 1.21, 0.87, 0.90 | 1.21, 0.94, **1.25** |
+| Storm stall p99, s | 0.94, 0.76, 0.81 | 0.81, 0.76, 1.13 |
+| Unaffected stall p99, s | 0.50, 0.28, 0.36 | 0.45, 0.46, 0.47 |
+
+A token costs 1 to 6% less. **The killed router's streams stall longer with two seeds, and shorter with none.** The new election is the first suspect, because its gain was only simulated, and only with a slow follower.
+These runs do not isolate it. The next step is to time this storm with only that change reverted.
