@@ -20,7 +20,7 @@ class VersionRange(NamedTuple):
         return f"{self.oldest}-{self.newest}"
 
 
-SUPPORTED_VERSIONS = VersionRange(1, 2)
+SUPPORTED_VERSIONS = VersionRange(1, 3)
 
 
 class ClusterVersion:

@@ -20,6 +20,7 @@ from benchmarks.ledger_load import fetch_node_statuses
 from nobleflow.api.operations import ClusterStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER
 from nobleflow.ledger.storage.postgres_log import HAS_LOG
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.ledger_scenarios import fetch_value
 from tests.support.integration.openai_clients import MESSAGES, read_journal_text
@@ -269,7 +270,7 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             await replace_releases([*routers, *ledger_nodes[:2]], CURRENT_SOURCE)
             status = await run_json_command(cluster, "status")
             ranges = [node["versions"] for node in status["routers"] + status["ledger_nodes"]]
-            assert (status["cluster_version"], ranges) == (1, [[1, 2]] * 5 + [[1, 1]])
+            assert (status["cluster_version"], ranges) == (1, [list(SUPPORTED_VERSIONS)] * 5 + [[1, 1]])
             assert ledger_nodes[2].address in (await finalize_upgrade(cluster, expected_code=1)).stderr
             await replace_releases(ledger_nodes[2:], CURRENT_SOURCE)
 
@@ -278,7 +279,7 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
             await finalize_upgrade(cluster)
             await wait_until(have_ledger_nodes_left_patroni, TIMEOUT_SECONDS, interval_seconds=0.2)
             await wait_for_health(cluster)
-            assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
+            assert (await run_json_command(cluster, "status"))["cluster_version"] == SUPPORTED_VERSIONS.newest
             assert await close_key(probe)
             await wait_until(lambda: has_ledger_log(ledger_nodes[0]), TIMEOUT_SECONDS, interval_seconds=0.2)
             _, reserved_credits = await crash_router(routers, CURRENT_SOURCE)
@@ -298,12 +299,12 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
     await stop_node(ledger_nodes[0])
     await start_release(cluster, ledger_nodes[0], previous_source)
     assert await ledger_nodes[0].wait_for_exit() == 2
-    assert "cluster_version=2" in ledger_nodes[0].read_log()
+    assert f"cluster_version={SUPPORTED_VERSIONS.newest}" in ledger_nodes[0].read_log()
     await cluster.restart(ledger_nodes[0], disk="empty")
 
     async def has_service_refused():
         await probe.get_document("/admin/status?ledger_nodes=true", token=cluster.admin_token)
-        return "has cluster_version=2" in ledger_nodes[0].read_log()
+        return f"has cluster_version={SUPPORTED_VERSIONS.newest}" in ledger_nodes[0].read_log()
 
     await wait_until(has_service_refused, TIMEOUT_SECONDS)
     await probe.verify_balance(TOKEN_COUNT * len(load.texts))
