@@ -117,19 +117,14 @@ class PageCache:
         self.discard_count += 1
         self._rows = RowStore()
         self.head, self.tree = LogHead(), PageTree(self._damage)
+        self.source_head = LogHead()
+        """Of the newest snapshot that the cache has read. It omits changes that the pages of that snapshot have."""
         self.pages: dict[bytes, _Page] = {}
         self._dirty_pages: OrderedDict[bytes, _Page] = OrderedDict()
         self._clean_times: OrderedDict[bytes, float] = OrderedDict()
         self._clean_row_count = self._log_bytes = self._max_stored_sequence = self._new_page_count = 0
         self._flush_credit = 0.0
         self._invalidate_undo_logs()
-
-    def discard_later_pages(self) -> None:
-        """Call it before each connection. The next database may have other batches after `head` than the last."""
-        if self._max_stored_sequence > self.head.sequence:
-            for name in [name for name, page in self.pages.items() if page.stored_sequence > self.head.sequence]:
-                self._remove_page(name)
-            self._max_stored_sequence = self.head.sequence
 
     def list_dirty_names(self, low: bytes, high: bytes) -> list[bytes]:
         return [name for name in self._dirty_pages if low <= name < high]
@@ -167,7 +162,10 @@ class PageCache:
         for index in range(0, len(missing_names), LOAD_PAGE_COUNT):
             chunk = missing_names[index : index + LOAD_PAGE_COUNT]
             stored_names = [name for name in chunk if not self.tree.is_absent(name, self.head)]
-            stored_pages = (yield from self.tree.load_pages(stored_names)) if stored_names else {}
+            stored_pages = {}
+            if stored_names:
+                stored_pages = yield from self.tree.load_pages(stored_names)
+                self.source_head = self.tree.head
             for name in chunk:
                 sequence, payload = stored_pages.get(name, (0, b""))
                 self._rows.load_page(name, decompress_page(payload))
@@ -177,6 +175,8 @@ class PageCache:
 
     def follow_log(self, head: LogHead) -> Steps[None]:
         """Replay the log at least up to `head`, which is the database's."""
+        if not (yield from self._has_source_batch(head)):
+            self.discard_pages()
         has_started_over = False
         while self.head != head:
             if is_empty := not self.head.sequence:
@@ -189,7 +189,7 @@ class PageCache:
             else:
                 first_sequence = self.head.sequence + 1
             rows = yield from load_log_rows(LogKeys(first_sequence=first_sequence))
-            head = rows.head
+            head = self.source_head = rows.head
             if not (yield from self._replay_batches(rows, first_sequence, is_empty=is_empty)):
                 # The database is a restored one, or it has deleted the batches that this service has missed.
                 self.discard_pages()
@@ -236,21 +236,34 @@ class PageCache:
                 return
             self._remove_page(name)
 
+    def _has_source_batch(self, head: LogHead) -> Steps[bool]:
+        """Return whether the database at `head` has `source_head`. Up to `self.head`, the hash chain verifies that."""
+        if self.source_head == head or self.source_head.sequence <= self.head.sequence:
+            return True
+        rows = yield from load_log_rows(LogKeys(first_sequence=self.source_head.sequence))
+        return any(row[:2] == self.source_head for row in rows.batches)
+
     def _replay_batches(self, rows: LogRows, first_sequence: int, *, is_empty: bool) -> Steps[bool]:
         """Return False if the batches do not continue the chain."""
         batches = [(LogHead(*row[:2]), *_read_batch(*row)) for row in rows.batches]
-        changes = [item for _, batch, _ in batches for item in (batch.puts, batch.appends)]
-        columns = (Items(memoryview(item.names)) for item in changes)
-        yield from self.load_pages(name for names in columns if not self._rows.has_pages(names) for name in names)
-        for sequence, (head, batch, byte_count) in enumerate(batches, first_sequence):
-            is_start = is_empty and sequence == first_sequence
-            if head.sequence != sequence or not (is_start or batch.previous_digest == self.head.digest):
+        previous_digest = batches[0][1].previous_digest if is_empty and batches else self.head.digest
+        for sequence, (head, batch, _) in enumerate(batches, first_sequence):
+            if (head.sequence, batch.previous_digest) != (sequence, previous_digest):
                 return False
+            previous_digest = head.digest
+        yield from self._load_changed_pages([batch for _, batch, _ in batches])
+        has_cleared_pages = False
+        for head, batch, byte_count in batches:
+            if has_cleared_pages:
+                yield from self._load_changed_pages([batch])
             self._apply_batch(head, batch, byte_count)
-            if batch.cleared_names:
-                break  # A later batch may need one of these pages.
+            has_cleared_pages |= bool(batch.cleared_names)
         self.evict_pages()
         return bool(batches)
+
+    def _load_changed_pages(self, batches: Iterable[Batch]) -> Steps[None]:
+        columns = (Items(memoryview(item.names)) for batch in batches for item in (batch.puts, batch.appends))
+        yield from self.load_pages(name for names in columns if not self._rows.has_pages(names) for name in names)
 
     def _apply_batch(self, head: LogHead, batch: Batch, byte_count: int) -> None:
         pages, sequence = self.pages, head.sequence

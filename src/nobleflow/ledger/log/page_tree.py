@@ -43,13 +43,14 @@ class PageTree:
         self.first_listed_sequence = first_listed_sequence
         """Of the first batch that stored a root, or 0. A page from before it need not be listed."""
         self._damage = damage
-        self._head = LogHead()
+        self.head = LogHead()
+        """Of the last snapshot or commit."""
         self._nodes: dict[bytes, Node] = {}
-        """Verified ones, as of `_head`. A node that does not exist is empty."""
+        """Verified ones, as of `head`. A node that does not exist is empty."""
 
     def is_absent(self, name: bytes, head: LogHead) -> bool:
         """Return whether the cached nodes show that no such page was stored up to `head`."""
-        if head == self._head and self.first_listed_sequence == 1:
+        if head == self.head and self.first_listed_sequence == 1:
             while name != ROOT_NAME:
                 if (node := self._nodes.get(parent_name := _get_parent_name(name))) is not None:
                     return name not in node
@@ -76,8 +77,8 @@ class PageTree:
                 self._raise_loss(f"page={name.hex()} are lost or stale: {sequence=}, {expected_sequence=}")
             if is_node:
                 nodes[name] = _decode_node(decompress_payload(payload)) if expected_sequence else {}
-        if rows.head != self._head or len(self._nodes) > MAX_CACHED_NODES:
-            self._head, self._nodes = rows.head, {}
+        if rows.head != self.head or len(self._nodes) > MAX_CACHED_NODES:
+            self.head, self._nodes = rows.head, {}
         self._nodes |= nodes
         return {name: rows.pages[name] for name in names if name in rows.pages}
 
@@ -98,7 +99,7 @@ class PageTree:
     def prepare_changes(self, head: LogHead, pages: Collection[StoredPage]) -> Steps[TreeChanges]:
         """Return what the batch after `head` must store with `pages`."""
         node_names = _add_ancestors(_get_parent_name(name) for name, _, _ in pages)
-        if head != self._head or not all(map(self._nodes.__contains__, node_names)):
+        if head != self.head or not all(map(self._nodes.__contains__, node_names)):
             yield from self.load_pages(node_names)  # If that finds a later head, the transaction is repeated.
         changes = TreeChanges({name: dict(self._nodes[name]) for name in node_names}, [], [])
 
@@ -121,7 +122,7 @@ class PageTree:
 
     def commit_changes(self, head: LogHead, changes: TreeChanges) -> None:
         """`head` is the batch that stored them."""
-        self._head = head
+        self.head = head
         self._nodes |= changes.nodes
 
     def _raise_loss(self, description: str) -> NoReturn:

@@ -78,7 +78,6 @@ class LogStorage:
     async def open(self) -> None:
         """On a standby it replays the log before it fails, so that a promotion finds the cache current."""
         async with self._lock:
-            self._cache.discard_later_pages()
             self._import_cursors = None
             try:
                 await self.tables.open()
