@@ -134,6 +134,25 @@ async def test_sampled_prompt_is_only_for_the_auditor_and_is_deleted_with_its_re
     assert (audit.pass_count, audit.suspension_count) == (1, 0)
 
 
+async def test_parameter_that_an_auditor_cannot_score_is_refused(start_probe):
+    probe = await start_probe(router_options=ROUTER_OPTIONS, worker_count=1, worker_options=FAST_WORKER)
+    body = {"model": MODEL.name, "messages": [{"role": "user", "content": "Hello"}], "max_tokens": 5}
+
+    for penalty, expected_status in (0.09, 400), (0.1, 200):
+        response = await probe.send_request("POST", "/v1/chat/completions", json=body | {"repetition_penalty": penalty})
+        assert response.status == expected_status
+
+
+async def test_ledger_without_the_log_refuses_an_audited_model_and_status_says_so(start_probe):
+    probe = await start_probe(router_options=ROUTER_OPTIONS, ledger_options={"no_switch_to_log": True})
+    await probe.add_scripted_worker(capabilities=(AUDITABLE,))
+
+    response = await probe.send_request("POST", "/v1/responses", json={"model": MODEL.name, "input": "Hello"})
+
+    assert response.status == 400 and "audits need the ledger's log" in response.document["error"]["message"]
+    assert "need the ledger's log" in (await run_json_command(probe.cluster, "status", expected_code=4))["audit_error"]
+
+
 async def has_evidence(probe, receipt):
     document = await probe.get_document(f"/admin/audits/streams/{receipt}", token=probe.cluster.admin_token)
     return msgspec.json.decode(msgspec.json.encode(document), type=StreamSummary).evidence

@@ -65,6 +65,11 @@ GATED_CHANGES = {
         f"protocol.ledger.ReserveResult.status has the ungated addition {status!r}": 2
         for status in ("budget_exceeded", *get_args(KeyRefusal))
     },
+    # Only `RestorePay` stores it.
+    **{
+        f"protocol.ledger.{name}.kind has the ungated addition 'restoration'": 3
+        for name in ("Transfer", "ListTransfers")
+    },
     # Only the log suspends a worker.
     **{
         f"{field} has the ungated addition {kind!r}": 2

@@ -116,17 +116,20 @@ class ClusterStatus(Struct):
     models: list[ModelStatus] = []
     audits: AuditBacklog | None = None
     """With `ledger_nodes`, if a model has audits and the ledger answers."""
+    audit_error: str | None = None
+    """With `ledger_nodes`, why the answers of such a model are not being audited."""
 
     def has_config_problem(self) -> bool:
         """A setting that awaits a restart is none: it is the usual state before a rolling restart."""
         return bool(self.differing_settings) or any(router.config_error for router in self.routers)
 
     def is_healthy(self) -> bool:
-        """Return whether all routers serve, no model is down, the ledger answers and all streams have three copies."""
+        """Return whether routers, models, the ledger and audits all work, and all streams have three copies."""
         are_all_serving = all(router.state == "serving" and not router.failed_checks for router in self.routers)
         has_outage = self.totals.ledger_outage_seconds or self.totals.has_lost_all_workers
         has_lost_model = any(model.state == "down" for model in self.models)
-        return are_all_serving and self.is_redundant() and not (has_outage or has_lost_model)
+        has_unaudited_workers = self.audit_error and any(model.worker_count for model in self.models)
+        return are_all_serving and self.is_redundant() and not (has_outage or has_lost_model or has_unaudited_workers)
 
     def is_redundant(self) -> bool:
         """Return whether every stream, and every new one, has three reachable copies."""

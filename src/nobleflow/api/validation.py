@@ -14,7 +14,7 @@ from nobleflow.api.context import ApiContext
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.routing import Request
 from nobleflow.dataplane.prompts import pack_token_ids
-from nobleflow.protocol.audits import StreamAudit
+from nobleflow.protocol.audits import MIN_REPETITION_PENALTY, StreamAudit
 from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import (
@@ -206,6 +206,9 @@ class ParsedRequest:
         if model.sampling:
             request = request.apply_defaults(model.sampling)
         if model.audit:
+            if (repetition_penalty := request.repetition_penalty or 1) < MIN_REPETITION_PENALTY:
+                message = f"{repetition_penalty=} must be at least {MIN_REPETITION_PENALTY} for model={model.name!r}"
+                raise RequestError("invalid", message, "repetition_penalty")
             # The kernel's generator, because a worker that sees the seeds must learn nothing about the sample.
             seed, draw = divmod(int.from_bytes(os.urandom(8)), 1 << 32)
             if request.seed is None or request.seed % (1 << 32) == _RANDOM_SEED:

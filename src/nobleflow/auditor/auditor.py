@@ -68,6 +68,7 @@ class Auditor:
         self._scorer_failure_counts: Counter[str] = Counter()
         self._scorer_lock = asyncio.Lock()
         self._last_scoring_seconds = 0.0
+        self._running_seconds = 0
 
     async def run(self) -> None:
         """Run until cancelled, or raise ScorerFailedError."""
@@ -85,6 +86,7 @@ class Auditor:
         """Return whether the round's time has run out."""
         page = await self._ledger.execute(self._listing, LEDGER_TIMEOUT_SECONDS)
         self._metrics.set_backlog(page.backlog)
+        self._running_seconds = page.running_seconds
         if not page.audits:
             return False
         models, now = await self._routers.fetch_models(), time.monotonic()
@@ -95,7 +97,7 @@ class Auditor:
             while time.monotonic() < deadline and (audit := next(audits, None)):
                 try:
                     await self._audit_worker(audit, models, deadline)
-                except LedgerError as error:  # A damaged row must not stop the audits of the other workers.
+                except LedgerError as error:  # A damaged row or a pardon must not stop the other workers' audits.
                     self._metrics.errors.inc()
                     logger.error("ledger refused an operation", extra={"reason": error.message})
 
@@ -178,7 +180,7 @@ class Auditor:
             raise ScorerFailedError(f"the scorer of {model=} has {failure_count=} in a row: {error!r}") from error
 
     def _is_too_old(self, sample: Sample) -> bool:
-        return sample.is_overdue(self._ledger.get_receipt_time())
+        return sample.is_overdue(self._ledger.get_receipt_time(), self._running_seconds)
 
     async def _judge_stream(
         self, audit: WorkerAudit, sample: Sample, summary: StreamSummary, limits: AuditLimits | None

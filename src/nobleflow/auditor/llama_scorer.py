@@ -20,6 +20,7 @@ from nobleflow.auditor.llama_library import BATCH_TOKENS, LlamaContext
 from nobleflow.auditor.margins import Logits, compute_margin, list_unsupported_samplers
 from nobleflow.auditor.prompt_dates import has_time_of_day, list_dated_prompts
 from nobleflow.network.errors import ConfigError
+from nobleflow.protocol.audits import MIN_REPETITION_PENALTY
 from nobleflow.protocol.generation import GenerationRequest, ModelConfig
 from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.grammar import TokenMask
@@ -35,8 +36,6 @@ from nobleflow.worker.llama_sampling import apply_request, build_draw_key, build
 from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.llama_weights import WeightsVerifier
 
-MIN_REPETITION_PENALTY = 0.1
-"""A smaller one can raise a logit above that of the sentinel, so that the server lists other candidates."""
 _SERVER_OPTIONS = ("--parallel", "1", "--ctx-size", "2048", "--device", "none", "--no-repack", "--cache-ram", "0")
 """The server evaluates a few tokens at its start only, so it needs no GPU, and shares the mapped file."""
 

@@ -37,7 +37,7 @@ from nobleflow.protocol.ledger import (
 
 app = typer.Typer()
 wallet_app = typer.Typer(no_args_is_help=True, help="Create, fund, refund, limit, list and show wallets.")
-transfer_app = typer.Typer(no_args_is_help=True, help="List deposits, refunds, payouts and clawbacks.")
+transfer_app = typer.Typer(no_args_is_help=True, help="List deposits, refunds, payouts, clawbacks and restorations.")
 app.add_typer(wallet_app, name="wallet")
 app.add_typer(transfer_app, name="transfer")
 
@@ -133,7 +133,7 @@ def list_transfers(
     limit: LimitOption = 50,
     as_json: JsonOption = False,
 ) -> None:
-    """List deposits, refunds, payouts and clawbacks, the newest first."""
+    """List deposits, refunds, payouts, clawbacks and restorations, the newest first."""
     print_records(Transfer, ledger.execute(ListTransfers(account_id, kind, before, limit)).transfers, as_json=as_json)
 
 

@@ -16,6 +16,7 @@ from nobleflow.auditor.auditor import POLL_INTERVAL_SECONDS, Auditor, ScorerFail
 from nobleflow.auditor.interface import Scorer
 from nobleflow.auditor.llama_scorer import open_llama_scorer
 from nobleflow.auditor.metrics import AuditorMetrics
+from nobleflow.auditor.reversal import restore_reversed_pay
 from nobleflow.auditor.routers import RouterClient, RoutersUnavailableError
 from nobleflow.auditor.simulated_scorer import SimulatedScorer
 from nobleflow.cli.account_options import IdArgument
@@ -142,16 +143,26 @@ def show_audit(ledger: LedgerAccess, worker_id: IdArgument, as_json: JsonOption 
 def pardon_worker(
     ledger: LedgerAccess, worker_id: IdArgument, force: ForceOption = False, as_json: JsonOption = False
 ) -> None:
-    """End a worker's suspension, drop its failures and samples, and release its withheld pay."""
+    """End a worker's suspension or conviction, drop its failures and samples, and release and restore its pay."""
     if (audit := _find_audit(ledger, worker_id)) is None:  # A restore may have lost the row of a suspended worker.
         typer.echo(f"warning: the ledger has no audits of {worker_id=}, so check that you meant this id", err=True)
         audit = WorkerAudit(worker_id)
     if not force:
         typer.confirm(f"Pardon {worker_id=}, whose state is {audit.state!r}?", abort=True, err=True)
-    (new_audit,) = ledger.execute(ReinstateWorker(worker_id, audit.suspension_count, is_pardon=True)).audits
-    if new_audit.suspension_count != audit.suspension_count:
-        raise CommandError(f"{worker_id=} has failed another audit meanwhile, and was not pardoned")
+    pardon = ReinstateWorker(worker_id, audit.suspension_count, is_pardon=True, change_number=audit.change_number)
+    (new_audit,) = ledger.execute(pardon).audits
+    if new_audit.failed_receipts:
+        state = new_audit.state
+        raise CommandError(f"{worker_id=} has changed to {state=} meanwhile; check its audits, and repeat the command")
     _print_audit(new_audit, as_json=as_json)
+    try:
+        lost_pay = ledger.run_procedure(partial(restore_reversed_pay, audit=new_audit))
+    except CommandError as error:
+        message = f"{worker_id=} is pardoned, but repeat the command to restore its pay: {error}"
+        raise CommandError(message, error.exit_code) from error
+    if lost_pay:
+        reason = "their receipts have expired, or their wallets' refund budgets are used up"
+        typer.echo(f"warning: {lost_pay} credits stay clawed back, because {reason}", err=True)
 
 
 def _find_audit(ledger: LedgerAccess, worker_id: str) -> WorkerAudit | None:

@@ -54,7 +54,7 @@ def show_status(
 ) -> None:
     """Show every router, the capacity for each model, and the cluster's totals.
 
-    Exit with 4 unless all routers serve, no model is down, the ledger answers and every stream has three copies.
+    Exit with 4 unless all routers serve, no model is down, the ledger and audits work and streams have three copies.
     Also exit with 4 if routers differ in a setting that must be equal, or if one cannot apply its configuration file.
     """
     status = AdminClient(admin).send_request("GET", "/admin/status?ledger_nodes=true", ClusterStatus)
@@ -93,6 +93,8 @@ def show_status(
         if status.audits:
             print()
             print_record({f"audit_{name}": value for name, value in asdict(status.audits).items()}, as_json=False)
+        if status.audit_error:
+            print(f"\naudits do not run: {status.audit_error}")
         if status.unavailable_segments:
             print()
             print_table(["unavailable segment"], [[segment] for segment in status.unavailable_segments])

@@ -9,6 +9,12 @@ PROBATION_PASS_COUNT = 10
 """Every answer of a worker is sampled until it has passed this often."""
 MAX_SAMPLE_AGE_SECONDS = 3600
 """An older sample is skipped if its stream cannot be read or scored, also by an auditor of other models."""
+MIN_REPETITION_PENALTY = 0.1
+"""A smaller one can raise a logit above that of the scorer's sentinel, so a model with audits refuses it."""
+REVERSAL_ID_PREFIX = "audit:"
+"""With the receipt, the id of a conviction's clawback and of a pardon's restoration."""
+RUNNING_TIME_MARGIN_SECONDS = 120
+"""The ledger's running time advances by minutes, so within this margin only the date can tell a suspension's end."""
 
 AuditState = Literal["", "probation", "trusted", "suspended", "convicted"]
 """It is empty for a worker that has never served an audited model."""
@@ -76,9 +82,11 @@ class Sample(Struct, array_like=True, gc=False):
     """The worker's `AuditedPay.sequence` after this stream."""
     later_since: int = 0
     """No receipt with a later sequence has an earlier time."""
+    running_seconds: int = 0
+    """The ledger's running time at the settlement."""
 
-    def is_overdue(self, unix_time: float) -> bool:
-        return unix_time > self.settled_at + MAX_SAMPLE_AGE_SECONDS
+    def is_overdue(self, unix_time: float, running_seconds: int) -> bool:
+        return min(unix_time - self.settled_at, running_seconds - self.running_seconds) > MAX_SAMPLE_AGE_SECONDS
 
 
 class MarginPool(Struct, array_like=True, frozen=True, gc=False):
@@ -109,9 +117,13 @@ class WorkerAudit(Struct, array_like=True, gc=False):
     verified_sequence: int = 0
     """A conviction reverses the streams with a later sequence."""
     suspension_deadline: int = 0
-    """In the ledger's running time, which advances by minutes. It ends the suspension if the date has stepped back."""
+    """In the ledger's running time, so that a step of the date neither ends nor extends the suspension."""
     change_number: int = 0
     """Of the last suspension or reinstatement in the revocation log."""
+    reported_count: int = 0
+    """The failures without a consequence. They end the sampling of every answer only for uncalibrated models."""
+    has_unverified_sample: bool = False
+    """Since the last pass, a calibrated model's sample was skipped or only reported. So no idle time releases pay."""
 
     @property
     def is_convicted(self) -> bool:
@@ -124,7 +136,10 @@ class WorkerAudit(Struct, array_like=True, gc=False):
         return "probation" if self.pass_count < PROBATION_PASS_COUNT else "trusted"
 
     def is_reinstatement_due(self, unix_time: float, running_seconds: int) -> bool:
-        is_over = unix_time >= self.suspended_until or running_seconds > self.suspension_deadline
+        remaining_seconds = self.suspension_deadline - running_seconds
+        is_over = remaining_seconds < 0 or (
+            remaining_seconds <= RUNNING_TIME_MARGIN_SECONDS and unix_time >= self.suspended_until
+        )
         return self.state == "suspended" and not self.samples and is_over
 
 
@@ -143,5 +158,6 @@ class AuditedPay(Struct, array_like=True, gc=False):
 class AuditBacklog(Struct, gc=False):
     sample_count: int = 0
     oldest_sample_seconds: int = 0
+    """Of those that await a verdict."""
     suspended_worker_count: int = 0
     convicted_worker_count: int = 0

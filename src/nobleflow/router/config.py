@@ -1,11 +1,12 @@
 """The settings of `nobleflow router`. Each field is a file key, a variable and a flag; its docstring is the help."""
 
+import math
 import os
 import socket
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
-from msgspec import Meta, field
+from msgspec import Meta, field, to_builtins
 from msgspec.structs import force_setattr
 
 from nobleflow.cluster.load_balancing import DEFAULT_MIN_BUSY_RATIO
@@ -20,6 +21,15 @@ from nobleflow.router.core.config import CoreConfig
 Port = Annotated[int, Meta(ge=1, le=65535)]
 PositiveCount = Annotated[int, Meta(ge=1)]
 Duration = Annotated[float, Meta(gt=0, le=1e9)]
+
+
+def _check_finite_numbers(name: str, value: object) -> None:
+    """TOML has `inf` and `nan`, but auditors and other routers read a model's entry as JSON, which has neither."""
+    if isinstance(value, dict | list | tuple):
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            _check_finite_numbers(f"{name}.{key}", item)
+    elif isinstance(value, float) and not math.isfinite(value):
+        raise ConfigError(f"{name}={value} must be a finite number, such as 1e9")
 
 
 def _get_host_name() -> str:
@@ -119,6 +129,8 @@ class RouterConfig(CoreConfig, kw_only=True, frozen=True, forbid_unknown_fields=
                 "or give --simulate to test with a model that answers with random words"
             )
         super().__post_init__()
+        for model in self.models:
+            _check_finite_numbers(f"models.{model.name}", to_builtins(model))
         if not IDENTIFIER_PATTERN.fullmatch(self.router_id):
             raise ConfigError(f"router_id={self.router_id!r} must match {IDENTIFIER_PATTERN.pattern}")
         if self.get_advertise_host() in ("", "0.0.0.0", "::"):

@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from nobleflow.localcluster import PortAllocator
+from nobleflow.protocol.ledger import Audit
+from tests.integration.ledger.audit_fleet import BALANCE, Fleet
 from tests.integration.ledger.services import Service
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER, Client, Database, run_ledger
@@ -47,6 +49,13 @@ async def ledger(database: Database, allocate_port: Callable[..., int]) -> Async
     async with run_ledger(database.create_storage(), allocate_port()) as client:
         await client.create_wallets(["alice"], 100)
         yield client
+
+
+@pytest.fixture
+async def fleet(ledger, database, monkeypatch):
+    await ledger.create_wallets(["bob"], BALANCE)
+    yield Fleet(ledger, database, monkeypatch)
+    assert (await ledger.execute(Audit())).violations == []
 
 
 @pytest.fixture

@@ -2,123 +2,28 @@
 
 import asyncio
 import itertools
-import time
-from array import array
 from types import SimpleNamespace
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from nobleflow.auditor import auditor as auditor_module
 from nobleflow.auditor import reversal
-from nobleflow.auditor.auditor import Auditor
-from nobleflow.auditor.metrics import AuditorMetrics
 from nobleflow.auditor.simulated_scorer import SimulatedScorer
 from nobleflow.ledger.audits.rules import CLEARING_PASS_COUNT, MAX_PENDING_ANSWERS, MAX_PENDING_REFUSALS
 from nobleflow.ledger.audits.withheld_pay import IDLE_RELEASE_SECONDS
 from nobleflow.ledger.client import LedgerError, LedgerUnavailableError
-from nobleflow.ledger.service import transactions
 from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.audits import (
     MAX_SAMPLE_AGE_SECONDS,
     PROBATION_PASS_COUNT,
-    AuditLimits,
-    Evidence,
     ModelAudit,
-    SettledAnswer,
-    StreamAudit,
 )
-from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
-from nobleflow.protocol.streams import Assignment, StreamSummary
-from nobleflow.worker.simulated_text import apply_seed
-from tests.integration.ledger.support import build_reserve
+from nobleflow.router.admin import audit_routes
+from nobleflow.router.admin.audit_routes import MAX_SAMPLE_WAIT_SECONDS, read_backlog
+from tests.integration.ledger.audit_fleet import BALANCE, MODEL, TOKEN_COUNT
 
 pytestmark = pytest.mark.parametrize("database", ["sqlite-log"], indirect=True)
-
-TOKEN_COUNT = 10
-BALANCE = 100_000
-REQUEST = GenerationRequest(prompt_token_ids=[1, 2, 3], seed=7, is_auditable=True)
-HONEST_TOKEN_IDS = apply_seed(REQUEST, 0, range(TOKEN_COUNT))
-MODEL = replace(SIMULATED_MODEL, audit=ModelAudit(0.01, AuditLimits(0.016, 2.0, TOKEN_COUNT), suspension_seconds=60))
-
-
-class Fleet:
-    """Settles streams as routers do, and implements the auditor's RouterClient."""
-
-    def __init__(self, ledger, database, monkeypatch):
-        self.advance_running_time = database.advance_running_time
-        self.ledger, self.model, self.streams = ledger, MODEL, {}
-        self._offset_seconds = 0
-        monkeypatch.setattr(ledger, "get_receipt_time", self.get_time)
-        monkeypatch.setattr(transactions, "time", SimpleNamespace(time=self.get_time))
-        monkeypatch.setattr("nobleflow.ledger.log.audit_backlog.time", SimpleNamespace(time=self.get_time))
-        monkeypatch.setattr(auditor_module, "ROUND_SECONDS", 3600)
-        monkeypatch.setattr("nobleflow.ledger.client.FLUSH_INTERVAL_SECONDS", 0.0)
-
-    def get_time(self):
-        return time.time() + self._offset_seconds
-
-    def advance_time(self, seconds):
-        self._offset_seconds += seconds
-
-    async def fetch_models(self):
-        return {self.model.name: self.model}
-
-    async def fetch_stream(self, receipt):
-        return self.streams.get(receipt)
-
-    async def settle_stream(self, *epochs, is_drawn=False, is_refusal=False):
-        """Each epoch is a worker id, its token count and whether it lies. Return the receipt, and if it is sampled."""
-        self.advance_time(1)
-        token_ids, assignments = [], []
-        for epoch, (worker_id, token_count, is_lie) in enumerate(epochs, 1):
-            assignments.append(Assignment(epoch, worker_id, len(token_ids), "lost", 0.0))
-            token_ids += [token_id + is_lie for token_id in HONEST_TOKEN_IDS[len(token_ids) :][:token_count]]
-        reserve = build_reserve(
-            wallet_id="bob", age_seconds=-self._offset_seconds, model=self.model.name, created_at=int(self.get_time())
-        )
-        await self.ledger.execute(reserve)
-        audit = StreamAudit(is_drawn, is_enforced=self.model.audit.limits is not None)
-        answer = SettledAnswer(audit, [worker_id for worker_id, _, _ in epochs], is_refusal)
-        self.settlement = protocol.Settle(reserve.receipt, len(token_ids), *epochs[-1][:2], "bob", answer=answer)
-        if is_sampled := (await self.ledger.execute(self.settlement)).is_sampled:
-            digest, packed_ids = MODEL.compute_fingerprint_digest(), array("I", token_ids).tobytes()
-            evidence = Evidence(msgpack.encode(REQUEST), digest, False, packed_ids)
-            self.streams[reserve.receipt] = StreamSummary(None, assignments, 0, None, True, evidence=evidence)
-        return reserve.receipt, is_sampled
-
-    async def answer(self, worker_id, count=1, *, is_lie=False, is_drawn=False):
-        epoch = worker_id, TOKEN_COUNT, is_lie
-        return [await self.settle_stream(epoch, is_drawn=is_drawn) for _ in range(count)]
-
-    def create_auditor(self, ledger=None, scorer=None):
-        scorers = {MODEL.name: (MODEL, scorer or SimulatedScorer(MODEL))}
-        return Auditor(ledger or self.ledger, self, scorers, AuditorMetrics())
-
-    async def run_audits(self):
-        await self.create_auditor().run_round()
-
-    async def pass_audits(self, worker_id, count):
-        for _ in range(count):
-            await self.answer(worker_id, is_drawn=True)
-            await self.run_audits()
-
-    async def get_account(self, worker_id):
-        return (await self.ledger.get_worker_accounts([worker_id]))[0]
-
-    async def get_audit(self, worker_id):
-        return (await self.ledger.execute(protocol.GetWorkerAudits([worker_id]))).audits[0]
-
-    async def list_refunds(self, streams):
-        return [info.refunded for info in await self.ledger.get_receipts([receipt for receipt, _ in streams])]
-
-
-@pytest.fixture
-async def fleet(ledger, database, monkeypatch):
-    await ledger.create_wallets(["bob"], BALANCE)
-    yield Fleet(ledger, database, monkeypatch)
-    assert (await ledger.execute(protocol.Audit())).violations == []
 
 
 async def test_new_worker_is_always_sampled_and_a_trusted_one_only_if_drawn(fleet):
@@ -285,7 +190,57 @@ async def test_reported_failures_release_no_pay_of_a_calibrated_model(fleet):
     await fleet.run_audits()
 
     account = await fleet.get_account("liar")
-    assert (account.audit_state, account.withheld) == ("trusted", TOKEN_COUNT)
+    assert (account.audit_state, account.withheld) == ("probation", TOKEN_COUNT)
+
+
+async def test_worker_that_failed_during_the_calibration_is_audited_once_the_model_has_limits(fleet):
+    fleet.model = replace(MODEL, audit=ModelAudit())
+    await fleet.answer("liar", PROBATION_PASS_COUNT, is_lie=True)
+    await fleet.run_audits()
+    assert not (await fleet.answer("liar", is_lie=True))[0][1], "an uncalibrated model must not be sampled for ever"
+
+    fleet.model = MODEL
+    await fleet.answer("liar", is_lie=True)
+    await fleet.run_audits()
+
+    assert (await fleet.get_account("liar")).audit_state == "suspended"
+
+
+async def test_step_of_the_date_does_not_end_a_suspension(fleet):
+    fleet.model = replace(MODEL, audit=replace(MODEL.audit, suspension_seconds=600))
+    await fleet.answer("liar", is_lie=True)
+    await fleet.run_audits()
+
+    fleet.advance_time(3600)
+    for running_seconds, expected_state in (480, "suspended"), (60, "probation"):
+        await fleet.advance_running_time(running_seconds)
+        await fleet.run_audits()
+        assert (await fleet.get_account("liar")).audit_state == expected_state
+
+
+async def test_idle_week_releases_no_pay_whose_last_sample_was_never_scored(fleet):
+    for worker_id in "ann", "ben":
+        ((receipt, _),) = await fleet.answer(worker_id)
+        del fleet.streams[receipt]
+    await fleet.pass_audits("ben", 1)
+
+    await fleet.advance_running_time(IDLE_RELEASE_SECONDS)
+
+    assert (await fleet.get_audit("ann")).samples == []
+    assert [(await fleet.get_account(worker_id)).withheld for worker_id in ("ann", "ben")] == [TOKEN_COUNT, 0]
+
+
+async def test_status_has_an_error_once_a_sample_has_waited_for_longer_than_the_retention(fleet, monkeypatch):
+    monkeypatch.setattr(audit_routes, "BACKLOG_TIMEOUT_SECONDS", 60)
+    context = SimpleNamespace(models=[MODEL], ledger=fleet.ledger)
+    await fleet.answer("ann")
+    assert (await read_backlog(context))[1] is None
+
+    fleet.advance_time(MAX_SAMPLE_WAIT_SECONDS + 2)
+    assert "start or add an auditor" in (await read_backlog(context))[1]
+
+    await fleet.run_audits()
+    assert (await read_backlog(context))[1] is None
 
 
 async def test_samples_of_a_model_without_an_auditor_displace_no_others_and_expire(fleet):
@@ -297,6 +252,9 @@ async def test_samples_of_a_model_without_an_auditor_displace_no_others_and_expi
     assert (audit.pass_count, len(audit.samples)) == (1, MAX_PENDING_ANSWERS)
 
     fleet.advance_time(MAX_SAMPLE_AGE_SECONDS + 1)
+    await fleet.run_audits()
+    assert len((await fleet.get_audit("ann")).samples) == MAX_PENDING_ANSWERS, "a wrong date must skip nothing"
+    await fleet.advance_running_time(MAX_SAMPLE_AGE_SECONDS + 1)
     await fleet.run_audits()
 
     audit = await fleet.get_audit("ann")
@@ -349,6 +307,7 @@ async def test_expired_stream_and_broken_scorer_give_no_verdict(fleet):
     await fleet.create_auditor(scorer=BrokenScorer()).run_round()
     assert [sample.receipt for sample in (await fleet.get_audit("ann")).samples] == [receipt]
     fleet.advance_time(MAX_SAMPLE_AGE_SECONDS + 1)
+    await fleet.advance_running_time(MAX_SAMPLE_AGE_SECONDS + 1)
     await fleet.create_auditor(scorer=BrokenScorer()).run_round()
 
     audit = await fleet.get_audit("ann")

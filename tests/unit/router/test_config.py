@@ -56,6 +56,21 @@ def test_blank_model_name_or_fingerprint_is_an_error(field, value):
         load_flags(models=json.dumps([json.loads(SMALL_MODEL) | {field: value}]))
 
 
+@pytest.mark.parametrize(
+    "line",
+    [
+        "max_tokens_per_second = inf",
+        "sampling.temperature = nan",
+        "audit.limits = {max_token_margin = 2.0, max_mean_margin = inf}",
+    ],
+)
+def test_number_of_a_model_that_json_cannot_encode_is_an_error(tmp_path, line):
+    config_file = tmp_path / "router.toml"
+    config_file.write_text(f'[[models]]\nname = "small"\nfingerprint = "1"\ncontext_tokens = 2048\n{line}\n')
+    with pytest.raises(ConfigError, match=r"models\.small\.[a-z_.]+=(inf|nan) must be a finite number"):
+        load_config(config_file, {}, {name: [value] for name, value in REQUIRED.items()})
+
+
 def test_simulated_model_is_offered_only_on_request(tmp_path: Path) -> None:
     assert [model.name for model in load_flags(models=f"[{SMALL_MODEL}]").models] == ["small", "nobleflow-sim"]
     (tmp_path / "sample.toml").write_text(build_sample_config())

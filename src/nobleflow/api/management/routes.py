@@ -317,7 +317,7 @@ async def list_transfers(
     before: Sequence | None = None,
     limit: ItemCount = 100,
 ) -> documents.TransferList:
-    """List deposits, refunds, payouts and clawbacks, the newest first. `before` is the last sequence received."""
+    """List the transfers of wallets and workers, the newest first. `before` is the last sequence received."""
     page = await call_ledger(context, ledger.ListTransfers(account_id, kind, before, limit))
     return documents.TransferList(page.transfers)
 

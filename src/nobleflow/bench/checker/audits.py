@@ -29,9 +29,12 @@ def check_refund(
     view = stream.read.receipt_view if stream.read else None
     refund = view.refunded if view else 0
     writers = (liars.get(epoch.worker_id) for epoch in stream.epochs)
-    is_justified = refund == settlement.charge and any(liar and liar.audit_state == "convicted" for liar in writers)
+    convicted_ids = {liar.worker_id for liar in writers if liar and liar.audit_state == "convicted"}
+    # The pay of another worker is refunded only as far as the wallet's budget covers it.
+    min_refund = settlement.charge - (0 if settlement.worker_id in convicted_ids else settlement.payment)
+    is_justified = bool(convicted_ids) and min_refund <= refund <= settlement.charge
     if refund and not is_justified:
-        reason = "the client got the receipt and made no SDK retry, and no convicted liar's stream is refunded in full"
+        reason = "the client got the receipt and made no SDK retry, and no conviction of a liar justifies this amount"
         stream.report("wrong_refund", f"refunded={refund}, but {reason}")
     if (payee := liars.get(settlement.worker_id or "")) and settlement.payment:
         if payee.lie == "garbage" or (payee.lie and stream.end and stream.end.reason == "stop"):

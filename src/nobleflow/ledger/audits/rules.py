@@ -6,7 +6,7 @@ repeats one, and the auditor needs no state of its own.
 
 from msgspec import msgpack
 
-from nobleflow.ledger.audits.withheld_pay import get_withheld_amount, release_pay
+from nobleflow.ledger.audits.withheld_pay import finalize_pay, release_pay, store_idle_release
 from nobleflow.ledger.metadata.revocation_rules import revoke_subject
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, decode_receipt
 from nobleflow.ledger.wallets.expiry_rules import RUNNING_TIME_STEP_SECONDS
@@ -38,6 +38,8 @@ def settle_audited_receipt(state: LedgerState, operation: Settle, answer: Settle
     if record is None or result.status != "settled" or not state.has_log:
         return result
     if was_open:
+        for worker_id in {*answer.worker_ids, record.worker_id or ""}:
+            store_idle_release(state, worker_id)
         if answer.audit.is_enforced and record.worker_id and operation.worker_token_count:
             record.audit_sequence = _withhold_pay(state, record.worker_id, record.paid)
         for worker_id in answer.worker_ids:
@@ -50,9 +52,8 @@ def settle_audited_receipt(state: LedgerState, operation: Settle, answer: Settle
 
 def _withhold_pay(state: LedgerState, worker_id: str, amount: int) -> int:
     """Return the stream's sequence."""
-    withheld = get_withheld_amount(state, worker_id)
     pay = state.changes.audited_pay[worker_id] = state.audited_pay.setdefault(worker_id, AuditedPay())
-    pay.earned, pay.released, pay.earned_at = pay.earned + amount, pay.earned - withheld, state.totals.running_seconds
+    pay.earned, pay.earned_at = pay.earned + amount, state.totals.running_seconds
     pay.sequence += 1
     return pay.sequence
 
@@ -81,6 +82,7 @@ def _consider_sample(
             is_refusal=answer.is_refusal,
             sequence=pay.sequence,
             later_since=receipt_time,
+            running_seconds=state.totals.running_seconds,
         )
         audit.samples.append(sample)
         state.changes.audits[worker_id] = audit
@@ -92,7 +94,8 @@ def _needs_sample(audit: WorkerAudit, model: str, answer: SettledAnswer) -> bool
     pending_count = sum((sample.model, sample.is_refusal) == (model, answer.is_refusal) for sample in audit.samples)
     if answer.is_refusal:
         return pending_count < MAX_PENDING_REFUSALS
-    is_on_probation = audit.pass_count + pending_count < PROBATION_PASS_COUNT
+    verdict_count = audit.pass_count + (0 if answer.audit.is_enforced else audit.reported_count)
+    is_on_probation = verdict_count + pending_count < PROBATION_PASS_COUNT
     return is_on_probation or (answer.audit.is_drawn and pending_count < MAX_PENDING_ANSWERS)
 
 
@@ -107,8 +110,9 @@ def record_verdict(state: LedgerState, operation: RecordVerdict) -> WorkerAuditL
             _record_failure(state, audit, sample, operation.suspension_seconds)
         elif operation.outcome == "passed":
             _record_pass(state, audit, sample)
-        elif operation.outcome == "reported" and not audit.failed_receipts:
-            audit.pass_count += 1  # It shortens the probation, but releases no pay of a calibrated model.
+        elif operation.outcome in ("reported", "skipped"):
+            audit.reported_count += operation.outcome == "reported"
+            audit.has_unverified_sample |= sample.is_enforced and not sample.is_refusal
         if operation.outcome != "failed" or not audit.is_convicted:
             audit.samples.remove(sample)
     return _list_audits([audit])
@@ -132,6 +136,7 @@ def _publish_change(state: LedgerState, audit: WorkerAudit, kind: str) -> None:
 
 def _record_pass(state: LedgerState, audit: WorkerAudit, sample: Sample) -> None:
     audit.pass_count += 1
+    audit.has_unverified_sample = False
     if audit.failed_receipts and (audit.suspended_until or audit.pass_count < CLEARING_PASS_COUNT):
         return
     audit.failed_receipts.clear()
@@ -146,14 +151,15 @@ def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAu
     """A pardon also ends a suspension that only the routers know, because a restore has lost it."""
     audit = state.audits.get(worker_id := operation.worker_id) or WorkerAudit(worker_id)
     is_due = operation.is_pardon or audit.is_reinstatement_due(state.receipt_time, state.totals.running_seconds)
-    if is_due and operation.suspension_count == audit.suspension_count:
+    is_current = operation.change_number in (None, audit.change_number)
+    if is_due and is_current and operation.suspension_count == audit.suspension_count:
         state.audits[worker_id] = state.changes.audits[worker_id] = audit
         audit.suspended_until = 0
         _publish_change(state, audit, "reinstatement")
         if operation.is_pardon:
             audit.samples, audit.failed_receipts, audit.pool = [], [], MarginPool()
-            audit.verified_sequence = (state.audited_pay.get(worker_id) or AuditedPay()).sequence
-            release_pay(state, worker_id)
+            audit.has_unverified_sample = False
+            finalize_pay(state, worker_id)
     return _list_audits([audit])
 
 

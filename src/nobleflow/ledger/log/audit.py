@@ -11,6 +11,7 @@ from itertools import islice
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import UndoLog
 from nobleflow.ledger.log.reports import list_partition_times, list_receipt_pages, scan_records, scan_table_records
+from nobleflow.ledger.log.reversal_check import list_excess_reversals
 from nobleflow.ledger.log.storage import LogStorage
 from nobleflow.ledger.state import ReceiptRecord
 from nobleflow.ledger.storage.interface import TRANSFER_COLUMNS, Query, StorageUnavailableError
@@ -80,7 +81,7 @@ class _Pass:
                 if sign := _BALANCE_SIGNS.get(kind):
                     entries.append((account_id, -amount * (kind == "deposit"), -sign * amount, 0, 0))
                 else:
-                    self.withdrawn[account_id] += amount
+                    self.withdrawn[account_id] += -amount if kind == "restoration" else amount
             yield entries
         async for records in scan_table_records(log):
             yield self._add_records(records)
@@ -152,7 +153,11 @@ async def audit_log(log: LogStorage) -> AuditReport:
         worker_rows=sorted([*worker_rows, *map(tuple, withdrawal_rows)]),
         overdrawn_worker_ids=sorted(key for key, amount in withdrawn.items() if amount > earned[key]),
         budget_rows=budget_rows,
-        receipt_violations=first_pass.price_violations + await list_excess_refunds(log, log.read_records),
+        receipt_violations=[
+            *first_pass.price_violations,
+            *await list_excess_refunds(log, log.read_records),
+            *await list_excess_reversals(log, last_sequence),
+        ],
     )
 
 

@@ -24,18 +24,18 @@ async def list_due_audits(log: LogStorage, operation: ListDueAudits) -> WorkerAu
             backlog.sample_count += len(audit.samples)
             backlog.suspended_worker_count += audit.state == "suspended"
             backlog.convicted_worker_count += audit.state == "convicted"
-            if audit.samples:
+            if audit.samples and not audit.is_convicted:
                 age_seconds = int(now) - audit.samples[0].settled_at
                 backlog.oldest_sample_seconds = max(backlog.oldest_sample_seconds, age_seconds)
             has_work = any(
-                audit.is_convicted or sample.model in operation.models or sample.is_overdue(now)
+                audit.is_convicted or sample.model in operation.models or sample.is_overdue(now, running_seconds)
                 for sample in audit.samples
             )
             is_in_shard = crc32(audit.worker_id.encode()) % operation.shard_count == operation.shard_index
             if is_in_shard and (has_work or audit.is_reinstatement_due(now, running_seconds)):
                 due_audits.append(audit)
         due_audits = heapq.nsmallest(operation.limit, due_audits, _get_rank)
-    return WorkerAuditList(due_audits, backlog)
+    return WorkerAuditList(due_audits, backlog, running_seconds)
 
 
 def _get_rank(audit: WorkerAudit) -> tuple[int, int]:

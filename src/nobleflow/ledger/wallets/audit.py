@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from nobleflow.ledger.state import ReceiptRecord
 from nobleflow.ledger.storage.interface import LedgerStorage, Query, Row, build_filtered_query
-from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX, PRICE_SUBJECT_PREFIX
+from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX, PRICE_SUBJECT_PREFIX, REVERSAL_INFIX
 from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import MAX_UNIX_SECONDS, AuditReport
@@ -38,6 +38,7 @@ _WORKER_DIFFERENCES = f"""
         UNION ALL SELECT worker_id, -sum(paid), 0, 0 FROM all_receipts WHERE paid > 0 GROUP BY worker_id
         UNION ALL SELECT account_id, 0, -amount, 0 FROM transfers WHERE kind = 'payout'
         UNION ALL SELECT account_id, 0, 0, -amount FROM transfers WHERE kind = 'clawback'
+        UNION ALL SELECT account_id, 0, 0, amount FROM transfers WHERE kind = 'restoration'
     ) AS entries GROUP BY worker_id
     HAVING sum(earned) <> 0 OR sum(paid_out) <> 0 OR sum(clawed_back) <> 0
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
@@ -46,6 +47,7 @@ WITHDRAWAL_DIFFERENCES = f"""
         SELECT worker_id, paid_out, clawed_back FROM withdrawals
         UNION ALL SELECT account_id, -amount, 0 FROM transfers WHERE kind = 'payout'
         UNION ALL SELECT account_id, 0, -amount FROM transfers WHERE kind = 'clawback'
+        UNION ALL SELECT account_id, 0, amount FROM transfers WHERE kind = 'restoration'
     ) AS entries GROUP BY worker_id HAVING sum(paid_out) <> 0 OR sum(clawed_back) <> 0
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 _OVERDRAWN_WORKERS = f"""
@@ -54,17 +56,20 @@ _OVERDRAWN_WORKERS = f"""
           > (SELECT coalesce(sum(earned), 0) FROM earnings WHERE worker_id = withdrawals.worker_id)
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 # The id of an operator's refund is the receipt, and that of an automatic one is longer.
-IS_AUTOMATIC_REFUND = f"kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH}"
+IS_AUTOMATIC_REFUND = f"""kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH}
+    AND transfer_id NOT LIKE '%{REVERSAL_INFIX}%'"""
+WALLET_BUDGET = f"""{BUDGET_ALLOWANCE} * (
+        SELECT coalesce(max(next_attempt), 1) FROM fences WHERE subject = '{PRICE_SUBJECT_PREFIX}' || account_id
+    ) + (
+        SELECT coalesce(sum(amount), 0) FROM transfers WHERE account_id = refunds.account_id AND kind = 'deposit'
+    ) / {DEPOSIT_TO_BUDGET_RATIO}"""
+"""Of the wallet `refunds.account_id`."""
 EXCEEDED_BUDGETS = f"""
     SELECT account_id FROM (
         SELECT account_id, sum(amount) AS refunded FROM transfers
         WHERE {IS_AUTOMATIC_REFUND} GROUP BY account_id
     ) AS refunds LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || account_id
-    WHERE refunded > coalesce(next_attempt, 0) OR refunded > {BUDGET_ALLOWANCE} * (
-        SELECT coalesce(max(next_attempt), 1) FROM fences WHERE subject = '{PRICE_SUBJECT_PREFIX}' || account_id
-    ) + (
-        SELECT coalesce(sum(amount), 0) FROM transfers WHERE account_id = refunds.account_id AND kind = 'deposit'
-    ) / {DEPOSIT_TO_BUDGET_RATIO}
+    WHERE refunded > coalesce(next_attempt, 0) OR refunded > {WALLET_BUDGET}
     ORDER BY account_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 _RECEIPT_REFUNDS = f"""
     SELECT substr(transfer_id, 1, {_RECEIPT_LENGTH}), account_id, sum(amount) FROM transfers
@@ -124,7 +129,7 @@ def build_report(
     stored_deposits, balances, transferred = sums.stored_deposits, sums.balances, sums.transferred
     deposits, refunds, payouts = transferred["deposit"], transferred["refund"], transferred["payout"]
     earnings = sums.earned - sums.withdrawn
-    revenue = sums.retained + transferred["clawback"] - transferred["receipt_refund"]
+    revenue = sums.retained + transferred["clawback"] - transferred["restoration"] - transferred["receipt_refund"]
 
     violations = _describe_differences("wallet_id", ("deposited", "balance", "reserved", "open_count"), wallet_rows)
     violations += _describe_differences("worker_id", ("earned", "paid_out", "clawed_back"), worker_rows)

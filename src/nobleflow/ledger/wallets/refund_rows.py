@@ -19,6 +19,8 @@ BUDGET_SUBJECT_PREFIX = "refund_budget:"
 """The value of a wallet's row in `fences` is the part of its budget that is used."""
 PRICE_SUBJECT_PREFIX = "refund_price:"
 """The value is the highest output price among the receipts that the wallet's budget has refunded, if above 1."""
+REVERSAL_INFIX = ":audit:"
+"""In the id of a conviction's refund that uses no budget, because the operator held those credits."""
 
 _TIME_BYTES = 4
 _TIME_OFFSET = 10**9

@@ -163,17 +163,24 @@ def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord) -> Non
 
 
 def _credit_within_budget(state: LedgerState, record: ReceiptRecord, id_suffix: str, amount: int) -> None:
+    transfer_id = encode_receipt(record.receipt) + id_suffix
+    is_new = transfer_id not in state.receipt_refunds.get(record.receipt, ())
+    if is_new and (amount := take_from_budget(state, record, amount)):
+        credit_receipt_refund(state, record, transfer_id, amount)
+
+
+def take_from_budget(state: LedgerState, record: ReceiptRecord, amount: int) -> int:
+    """Use up to `amount` credits of the budget of the receipt's wallet, and return how many it had."""
     budget_subject, price_subject = list_budget_subjects(record.wallet_id)
     stored_price = state.fences.get(price_subject, 1)
     price = max(stored_price, record.price.output_credits_per_token if record.price else 1)
     budget = BUDGET_ALLOWANCE * price + state.wallets[record.wallet_id].deposited // DEPOSIT_TO_BUDGET_RATIO
-    amount = min(amount, budget - state.fences.get(budget_subject, 0))
-    transfer_id = encode_receipt(record.receipt) + id_suffix
-    if amount > 0 and transfer_id not in state.receipt_refunds.get(record.receipt, ()):
+    amount = max(min(amount, budget - state.fences.get(budget_subject, 0)), 0)
+    if amount:
         if price > stored_price:
             state.fences[price_subject] = state.changes.fences[price_subject] = price
         _use_budget(state, record.wallet_id, amount)
-        credit_receipt_refund(state, record, transfer_id, amount)
+    return amount
 
 
 def _use_budget(state: LedgerState, wallet_id: str, amount: int) -> None:

@@ -83,7 +83,7 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) 
 
     if wallet.concurrency_limit is not None and wallet.open_count >= wallet.concurrency_limit:
         return ReceiptRecord(receipt, wallet_id, "concurrency_limit")
-    if operation.price and not state.has_log:
+    if (operation.price or operation.is_audited) and not state.has_log:
         return ReceiptRecord(receipt, wallet_id, "invalid")
     key = find_limited_key(state, wallet_id, operation.key_id) if wallet.has_limited_key else None
     size = _choose_size(operation, wallet, key, is_extendable=operation.is_extendable and state.has_log)

@@ -92,6 +92,13 @@ def withdraw_earnings(state: LedgerState, operation: WithdrawEarnings) -> Worker
     return _check_repeat(state, key, amount) or WorkerAccountList([describe_worker(state, worker_id)])
 
 
+def restore_earnings(state: LedgerState, key: TransferKey, amount: int) -> None:
+    """Undo `amount` credits of the worker's clawbacks."""
+    _record_transfer(state, key, amount)
+    row = state.changes.withdrawals[key[0]] = state.withdrawals[key[0]]
+    row.clawed_back -= amount
+
+
 def describe_wallet(wallet: Wallet) -> WalletInfo:
     return WalletInfo(
         wallet.wallet_id,

@@ -11,17 +11,25 @@ from nobleflow.protocol.audits import AuditBacklog
 from nobleflow.protocol.ledger import ListDueAudits
 
 BACKLOG_TIMEOUT_SECONDS = 2.0
+MAX_SAMPLE_WAIT_SECONDS = 600
+"""The default `retention_seconds`, after which a sample's stream can no longer be scored."""
 
 routes = RouteList()
 
 
-async def read_backlog(context: ApiContext) -> AuditBacklog | None:
+async def read_backlog(context: ApiContext) -> tuple[AuditBacklog | None, str | None]:
+    """Also return the reason if audits cannot run. An outage of the ledger has its own place in the status."""
     if not any(model.audit for model in context.models):
-        return None
+        return None, None
     try:
-        return (await context.ledger.execute(ListDueAudits([], 1), BACKLOG_TIMEOUT_SECONDS)).backlog
-    except (LedgerError, LedgerUnavailableError):
-        return None
+        backlog = (await context.ledger.execute(ListDueAudits([], 1), BACKLOG_TIMEOUT_SECONDS)).backlog
+    except LedgerUnavailableError:
+        return None, None
+    except LedgerError as error:
+        return None, error.message
+    if (oldest_sample_seconds := backlog.oldest_sample_seconds) > MAX_SAMPLE_WAIT_SECONDS:
+        return backlog, f"{oldest_sample_seconds=} exceeds {MAX_SAMPLE_WAIT_SECONDS}; start or add an auditor"
+    return backlog, None
 
 
 @routes.add("GET", "/admin/audits/models")

@@ -108,7 +108,7 @@ class AdminApi:
         status = build_cluster_status(self._context.process.router_id, reports, faults, inventory_faults)
         if request.head.query.get("ledger_nodes") == "true":
             status.ledger_nodes = await self._version_api.probe_ledger_nodes()
-            status.audits = await audit_routes.read_backlog(self._context)
+            status.audits, status.audit_error = await audit_routes.read_backlog(self._context)
         status.cluster_version = self._version_api.cluster_version.value
         return build_json_response(status)
 

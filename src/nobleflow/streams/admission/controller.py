@@ -305,6 +305,7 @@ class Admission:
             user=request.user,
             is_extendable=request.is_max_tokens_default
             and self._context.cluster_version.allows_type(ExtendReservation),
+            is_audited=request.audit is not None,
         )
         self._context.ledger.reserve(operation, partial(self._receive_reserve_result, intent.receipt))
 

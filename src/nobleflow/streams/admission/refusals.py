@@ -13,7 +13,7 @@ RELEASABLE_REFUSALS = *CREDIT_REFUSALS, "concurrency_limit"
 """The end of an open stream may remove their cause."""
 ACCOUNT_REFUSALS = *RELEASABLE_REFUSALS, "unauthorized", *get_args(KeyRefusal)
 """A read of the wallet predicts them."""
-AUDIT_REFUSAL_MESSAGE = "this model has audits, which need `nobleflow upgrade finalize`"
+AUDIT_REFUSAL_MESSAGE = f"the model's audits {NEEDS_LOG_MESSAGE}"
 PRICE_REFUSAL_MESSAGE = f"the model's prices {NEEDS_LOG_MESSAGE}"
 
 _BLOCKED_RETRY_DELAY_SECONDS = 8
@@ -43,8 +43,8 @@ def describe_refusal(request: NewStream, status: ReserveStatus, key: KeyAccount 
     if request.is_keyless_retry and status == "concurrency_limit":
         message = "the wallet's open streams, which may include an earlier attempt of this call, leave no room for it"
         return RequestError("concurrency_limit", message, retry_after_seconds=_BLOCKED_RETRY_DELAY_SECONDS)
-    if request.price and status == "invalid":
-        return RequestError("invalid", PRICE_REFUSAL_MESSAGE, "model")
+    if (request.price or request.audit) and status == "invalid":
+        return RequestError("invalid", PRICE_REFUSAL_MESSAGE if request.price else AUDIT_REFUSAL_MESSAGE, "model")
     if status in _FIXED_REFUSALS:
         return describe_status(status)
     key = key or KeyAccount(request.wallet_id, request.key_id, 0)  # A restore may precede the repeat of a refusal.

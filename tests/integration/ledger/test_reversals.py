@@ -1,0 +1,135 @@
+"""The money that convictions and pardons move, in a real ledger service."""
+
+import pytest
+
+from nobleflow.auditor.reversal import restore_reversed_pay, reverse_streams
+from nobleflow.ledger.audits.withheld_pay import IDLE_RELEASE_SECONDS
+from nobleflow.ledger.client import LedgerError
+from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
+from nobleflow.protocol import ledger as protocol
+from nobleflow.protocol.audits import PROBATION_PASS_COUNT, SettledAnswer, StreamAudit
+from tests.integration.ledger.audit_fleet import BALANCE, MODEL, TOKEN_COUNT, Fleet
+from tests.integration.ledger.support import build_reserve
+
+pytestmark = pytest.mark.parametrize("database", ["sqlite-log", "postgres-log"], indirect=True)
+
+BUDGET = BUDGET_ALLOWANCE + BALANCE // DEPOSIT_TO_BUDGET_RATIO
+
+
+async def convict_worker(fleet, worker_id):
+    streams = await fleet.answer(worker_id, 2, is_lie=True, is_drawn=True)
+    await fleet.run_audits()
+    assert (await fleet.get_audit(worker_id)).state == "convicted"
+    return streams
+
+
+async def settle_long_stream(fleet, token_count, worker_ids, worker_token_count):
+    """The last of `worker_ids` is paid."""
+    reserve = build_reserve(token_count, wallet_id="bob", model=MODEL.name)
+    await fleet.ledger.execute(reserve)
+    answer = SettledAnswer(StreamAudit(is_drawn=False, is_enforced=True), worker_ids)
+    settlement = protocol.Settle(reserve.receipt, token_count, worker_ids[-1], worker_token_count, "bob", answer=answer)
+    return reserve.receipt, (await fleet.ledger.execute(settlement)).is_sampled
+
+
+async def build_pardon(fleet, worker_id):
+    audit = await fleet.get_audit(worker_id)
+    return protocol.ReinstateWorker(worker_id, audit.suspension_count, True, audit.change_number)
+
+
+async def pardon_worker(fleet, worker_id):
+    (audit,) = (await fleet.ledger.execute(await build_pardon(fleet, worker_id))).audits
+    return await restore_reversed_pay(fleet.ledger, audit)
+
+
+async def test_pay_of_another_worker_is_refunded_only_within_the_budget(fleet):
+    for worker_id in "liar", "accomplice":
+        await convict_worker(fleet, worker_id)
+    streams = [await settle_long_stream(fleet, 5000, ["liar", "accomplice", "ann"], 4990) for _ in range(3)]
+
+    await fleet.run_audits()
+
+    assert sorted(await fleet.list_refunds(streams)) == [10, 10 + BUDGET - 4990, 5000]
+    assert (await fleet.get_account("ann")).balance == 3 * 4990
+    await fleet.ledger.execute(protocol.RefundReceipt("bob", streams[-1][0]))
+    assert await fleet.list_refunds(streams[-1:]) == [5000]
+
+
+@pytest.mark.parametrize("has_unpaid_sample", [False, True])
+async def test_conviction_leaves_the_pay_that_an_idle_week_has_released(fleet, has_unpaid_sample):
+    await fleet.pass_audits("liar", PROBATION_PASS_COUNT)
+    released_stream = await settle_long_stream(fleet, 30_000, ["liar"], 30_000)
+    await fleet.advance_running_time(IDLE_RELEASE_SECONDS)
+    if has_unpaid_sample:
+        await fleet.settle_stream(("liar", 5, False), ("ann", 5, False), is_drawn=True)
+    await fleet.ledger.execute(protocol.WithdrawEarnings("payout", "liar", "week", 30_100))
+
+    lies = await convict_worker(fleet, "liar")
+
+    assert await fleet.list_refunds([released_stream, *lies]) == [0, TOKEN_COUNT, TOKEN_COUNT]
+    account = await fleet.get_account("liar")
+    assert (account.balance, account.clawed_back) == (0, 2 * TOKEN_COUNT)
+
+
+async def test_reversal_that_a_pardon_has_overtaken_moves_nothing(fleet):
+    streams = await fleet.answer("ann", 2)
+    for receipt, _ in streams:
+        (convicted_audit,) = (await fleet.ledger.execute(protocol.RecordVerdict("ann", receipt, "failed"))).audits
+    await pardon_worker(fleet, "ann")
+    streams += await fleet.answer("ann", 3)
+
+    with pytest.raises(LedgerError, match="no longer stands"):
+        await reverse_streams(fleet.ledger, convicted_audit)
+
+    assert await fleet.list_refunds(streams) == [0] * 5
+    assert (await fleet.get_account("ann")).balance == 5 * TOKEN_COUNT
+
+
+async def test_delayed_copy_of_a_pardon_changes_nothing(fleet):
+    await fleet.answer("liar", is_lie=True)
+    await fleet.run_audits()
+    await fleet.ledger.execute(pardon := await build_pardon(fleet, "liar"))
+    await fleet.answer("liar", 3, is_lie=True)
+
+    (audit,) = (await fleet.ledger.execute(pardon)).audits
+
+    assert (len(audit.samples), (await fleet.get_account("liar")).withheld) == (3, 3 * TOKEN_COUNT)
+
+
+async def test_pardon_does_not_cover_a_conviction_that_the_operator_has_not_seen(fleet):
+    for receipt, _ in await fleet.answer("liar", 2):
+        pardon = await build_pardon(fleet, "liar")
+        await fleet.ledger.execute(protocol.RecordVerdict("liar", receipt, "failed"))
+
+    assert (await fleet.ledger.execute(pardon)).audits[0].state == "convicted"
+
+
+@pytest.mark.parametrize("token_count", [100, 20_000])
+async def test_pardon_restores_the_pay_once_as_far_as_the_budget_covers_the_refunds(fleet, token_count):
+    streams = await convict_worker(fleet, "ann")
+    streams.append(await settle_long_stream(fleet, token_count, ["ann"], token_count))
+    await fleet.run_audits()
+    earned = token_count + 2 * TOKEN_COUNT
+    restored = min(earned, BUDGET)
+
+    assert [await pardon_worker(fleet, "ann") for _ in range(2)] == [earned - restored] * 2
+
+    account = await fleet.get_account("ann")
+    assert (account.balance, account.clawed_back, account.withheld) == (restored, earned - restored, 0)
+    assert await fleet.list_refunds(streams) == [TOKEN_COUNT, TOKEN_COUNT, token_count]
+    assert (await fleet.ledger.execute(protocol.Audit())).operator_revenue == -restored
+
+
+async def test_ledger_audit_reports_reversals_that_have_created_credits(ledger, database, monkeypatch):
+    from_budget = "nobleflow.ledger.audits.reversal_rules.take_from_budget"
+    monkeypatch.setattr(from_budget, lambda state, record, amount: amount)
+    await ledger.create_wallets(["bob"], BALANCE)
+    fleet = Fleet(ledger, database, monkeypatch)
+    await convict_worker(fleet, "ann")
+    await settle_long_stream(fleet, BUDGET + 1 - 2 * TOKEN_COUNT, ["ann"], BUDGET + 1 - 2 * TOKEN_COUNT)
+    await fleet.run_audits()
+
+    await pardon_worker(fleet, "ann")
+
+    expected = f"wallet_id=bob: its reversed receipts have gain={BUDGET + 1}, but budget={BUDGET}"
+    assert (await ledger.execute(protocol.Audit())).violations == [expected]
