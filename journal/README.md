@@ -32,6 +32,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [The priority tier](priority-tier.md) | Its permission, its standby and its cost for other streams |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
 | [Audits](audits.md) | A sample that the ledger keeps, what confirms a failure, and pay that only later passes release |
+| [Reversals](reversals.md) | Convictions and pardons that cannot create credits |
 | [Scoring for audits](audit-scoring.md) | Margins from one prefill, the library that computes it, the limits, and what the worker's own draw costs |
 | [One owner for pauses and penalties](one-owner-for-pauses-and-penalties.md) | Where a pause is measured and a penalty decided, and how the behaviour was compared |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
