@@ -11,7 +11,7 @@ from contextlib import aclosing
 from llama_cluster import run_llama_server
 
 from nobleflow.worker.llama_client import LlamaClient
-from nobleflow.worker.llama_probe import export_probe, measure_distance
+from nobleflow.worker.llama_probe import compute_distance, export_probe, score_probe
 
 
 async def main(command: list[str], variants: list[str]) -> None:
@@ -23,8 +23,8 @@ async def main(command: list[str], variants: list[str]) -> None:
             run_llama_server(command + shlex.split(options)) as server,
             aclosing(LlamaClient(server.url)) as client,
         ):
-            distance = await measure_distance(client, await client.list_lora_adapters(), probe)
-        print(f"{distance:.3f} {'refused ' if distance > probe.tolerance else 'accepted'} {options}", flush=True)
+            candidates = await score_probe(client, await client.list_lora_adapters(), probe)
+        print(f"{compute_distance(probe.scores, candidates):.3f} of {probe.tolerance} {options}", flush=True)
 
 
 if __name__ == "__main__":

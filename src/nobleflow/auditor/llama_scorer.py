@@ -10,18 +10,20 @@ import shutil
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, closing
+from itertools import pairwise
 from pathlib import Path
 from typing import TypeVar
 
+import numpy as np
 import psutil
 
 from nobleflow.auditor.interface import AuditedAnswer, UnscorableAnswerError
 from nobleflow.auditor.llama_library import BATCH_TOKENS, LlamaContext
-from nobleflow.auditor.margins import Logits, compute_margin, list_unsupported_samplers
+from nobleflow.auditor.margins import Logits, compute_margin, has_auditable_order, list_unsupported_samplers
 from nobleflow.auditor.prompt_dates import has_time_of_day, list_dated_prompts
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.audits import MIN_REPETITION_PENALTY
-from nobleflow.protocol.generation import GenerationRequest, ModelConfig
+from nobleflow.protocol.generation import GenerationRequest, ModelConfig, ModelProbe
 from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.grammar import TokenMask
 from nobleflow.worker.grammar_process import BackgroundMatcher, MatcherPool
@@ -32,6 +34,13 @@ from nobleflow.worker.llama_draw import Settings
 from nobleflow.worker.llama_formats import detect_formats
 from nobleflow.worker.llama_launch import create_server_directory, run_llama_server
 from nobleflow.worker.llama_model import LoadedModel, examine_model, hash_tool_prompts
+from nobleflow.worker.llama_probe import (
+    QUANTIZED_TOLERANCE,
+    Candidates,
+    compute_distance,
+    describe_difference,
+    tokenize_probe_text,
+)
 from nobleflow.worker.llama_sampling import apply_request, build_draw_key, build_greedy_settings, is_seeded
 from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.llama_weights import WeightsVerifier
@@ -81,6 +90,8 @@ class LlamaScorer:
             raise UnscorableAnswerError(f"the request has is_auditable={request.is_auditable} and seed={request.seed}")
         if samplers := list_unsupported_samplers(settings):
             raise UnscorableAnswerError(f"the request uses {samplers=}")
+        if not has_auditable_order(settings):
+            raise UnscorableAnswerError(f"the request has samplers={settings['samplers']}")
         if settings["repeat_penalty"] < MIN_REPETITION_PENALTY:
             raise UnscorableAnswerError(f"the request's repetition_penalty is below {MIN_REPETITION_PENALTY}")
         if not await self.is_prompt_valid(request):
@@ -180,7 +191,24 @@ async def open_llama_scorer(
         arguments = Path(program_path), model_file, _get_worker_context_tokens(model), thread_count
         context = await asyncio.wrap_future(executor.submit(LlamaContext, *arguments))
         resources.push_async_callback(lambda: asyncio.wrap_future(executor.submit(context.close)))
+        if probe := model.fingerprint_parts.probe if model.fingerprint_parts else None:
+            token_ids = await tokenize_probe_text(client, {position for position, _, _ in probe.scores})
+            distance = await asyncio.wrap_future(executor.submit(_measure_distance, context, token_ids, probe))
+            if difference := describe_difference(probe, stop_token_ids, distance, QUANTIZED_TOLERANCE):
+                raise ConfigError(f"cannot audit model={model.name!r} with {program=}: {difference}")
         yield LlamaScorer(model, loaded_model, client, tokens, stop_token_ids, matcher_pool, context, executor)
+
+
+def _measure_distance(context: LlamaContext, token_ids: list[int], probe: ModelProbe) -> float:
+    """Probe the library that scores the answers, and not the server that builds their prompts."""
+    candidates: Candidates = {}
+    for start, end in pairwise(sorted({0, *(position for position, _, _ in probe.scores)})):
+        for batch_start in range(start, end, BATCH_TOKENS):
+            [logits] = context.append_tokens(token_ids[batch_start : min(batch_start + BATCH_TOKENS, end)], 1)
+        scores = logits - np.logaddexp.reduce(logits.astype(np.float64))
+        candidates[end] = {id_: float(scores[id_]) for position, id_, _ in probe.scores if position == end}
+    context.erase_tokens()
+    return compute_distance(probe.scores, candidates)
 
 
 def _get_worker_context_tokens(model: ModelConfig) -> int:
@@ -201,7 +229,12 @@ def _verify_model(model: ModelConfig, loaded_model: LoadedModel, tool_prompts: s
     if has_time_of_day(identity.chat_template):
         raise WorkerError("the chat template reads the time of day, so a worker's prompt is unknown")
     request = GenerationRequest().apply_defaults(model.sampling) if model.sampling else GenerationRequest()
-    if samplers := list_unsupported_samplers(apply_request(loaded_model.default_options, request)):
+    if not has_auditable_order(settings := apply_request(loaded_model.default_options, request)):
+        raise WorkerError(
+            f"the auditor cannot apply samplers={settings['samplers']}; "
+            "in the entry's `sampling.samplers`, put penalties first and include temperature"
+        )
+    if samplers := list_unsupported_samplers(settings):
         raise WorkerError(f"the auditor cannot apply {samplers=}; turn them off in the entry's `sampling`")
 
 

@@ -31,6 +31,12 @@ def list_unsupported_samplers(settings: Settings) -> list[str]:
     return ["dynamic temperature" if name == "temperature" else name for name in names]
 
 
+def has_auditable_order(settings: Settings) -> bool:
+    """At temperature 0 the server applies the samplers in their order. Otherwise, and here, penalties come first."""
+    names = [name for name in settings["samplers"] if name in ("penalties", "top_k", "top_p", "min_p", "temperature")]
+    return "temperature" in names and "penalties" not in names[1:]
+
+
 def compute_margin(
     sampler: CandidateSampler,
     settings: Settings,

@@ -40,7 +40,11 @@ class LlamaGenerator:
         profile: GeneratorProfile,
         predictor: StepPredictor,
         context_tokens: int,
+        *,
+        needs_single_tokens: bool,
     ) -> None:
+        """With `needs_single_tokens`, every call samples one token, so that the server cannot speculate."""
+        self._needs_single_tokens = needs_single_tokens
         self.profile = profile
         self.step_count = 0
         self.step_end_time = 0.0
@@ -69,6 +73,7 @@ class LlamaGenerator:
         """What the next report has to announce."""
         self._has_work = asyncio.Event()
         slots.handle_operation = self._has_work.set
+        client.handle_sleep = self._handle_sleep
         self.limit_context(context_tokens, profile.model_fingerprint)
 
     def start(self, listener: GeneratorListener) -> None:
@@ -85,6 +90,12 @@ class LlamaGenerator:
             extra_sequence_count=extra_count,
             shared_context_tokens=self._slots.layout.shared_token_count if extra_count else 0,
         )
+
+    def _handle_sleep(self) -> None:
+        """A prefill that the worker takes for cached would be one long step that it has not announced."""
+        self._slots.forget_slots()
+        for state in self._list_unfinished_jobs():
+            self.update_job(state.job)
 
     def prepare_job(self, job: Job) -> None:
         self._jobs[job] = None
@@ -128,7 +139,7 @@ class LlamaGenerator:
             matcher.release_process()
         if state and not state.has_left_slot:
             state.has_left_slot = True
-            self._slots.release_slot(state.slot, job, state.cache_scope)
+            self._slots.release_slot(state.slot, job, state.cache_scope, state.get_context())
 
     def remove_job(self, job: Job) -> None:
         self._release_resources(job, self._jobs.pop(job, None))
@@ -291,9 +302,10 @@ class LlamaGenerator:
 
     async def _run_step(self, decoding: list[SlotJob], prefilling: SlotJob | None) -> None:
         chunk = self._plan_chunk(prefilling.job, len(decoding)) if prefilling else range(0)
-        step = Step(
-            len(decoding), chunk, any(state.needs_single_tokens(self._get_mask(state.job)) for state in decoding)
+        has_single_token_job = any(
+            self._needs_single_tokens or state.needs_single_tokens(self._get_mask(state.job)) for state in decoding
         )
+        step = Step(len(decoding), chunk, has_single_token_job)
         self._is_urgent |= prefilling is not None
         self._announce_step(self._predictor.predict_upper_bound(step))
         start_time = time.perf_counter()  # On Windows before Python 3.13, time.monotonic() advances in 16 ms steps.

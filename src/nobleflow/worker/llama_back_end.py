@@ -61,12 +61,11 @@ class LlamaBackEnd:
         """A restarted server may have another model or other options, so it is examined anew."""
         loaded_model = self._loaded_model = await examine_model(self._client, self._model_file, self._verifier)
         self._properties = loaded_model.properties
-        fingerprint = loaded_model.identity.compute_fingerprint(self._properties.context_tokens)
         self._generator = await create_llama_generator(
             self._client,
             loaded_model,
             self._model,
-            UNVERIFIED_FINGERPRINT if loaded_model.uncertainty else fingerprint,
+            UNVERIFIED_FINGERPRINT,  # The routers refuse it, and send the entry with the probe.
             slot_count=self._slot_count,
             cache_byte_count=self._cache_byte_count,
             print_event=self._print_event,
@@ -130,8 +129,7 @@ class LlamaBackEnd:
             raise ModelMismatchError(
                 f"the routers refuse this fingerprint of model={model.name!r}: {'; '.join(differences)}"
             )
-        if self._loaded_model.uncertainty:
-            await self._verify_server(model, self._loaded_model.uncertainty)
+        await self._verify_server(model)
         self._generator.limit_context(model.context_tokens, model.fingerprint)
         self._adopted_models = [model]
         if self._generator.profile.extra_sequence_count:
@@ -146,18 +144,21 @@ class LlamaBackEnd:
             identity = identity.assume_options(model.fingerprint_parts)
         return identity.list_differences(model, self._properties.context_tokens)
 
-    async def _verify_server(self, model: ServedModel, uncertainty: str) -> None:
-        """The volunteer's word can replace a missing probe, but cannot overrule a failed one."""
+    async def _verify_server(self, model: ServedModel) -> None:
+        """Inspection or the volunteer's word can replace a missing probe, but cannot overrule a failed one."""
+        uncertainty = self._loaded_model.uncertainty
         if probe := _get_probe(model):
-            self._print_event(Probing(uncertainty))
-            if difference := await find_probe_difference(self._client, self._loaded_model.adapters, probe):
+            self._print_event(Probing(uncertainty or "its build and its hardware may differ"))
+            adapters = self._loaded_model.adapters
+            if difference := await find_probe_difference(self._client, adapters, probe, is_inspected=not uncertainty):
                 options = list(model.fingerprint_parts.model_options) if model.fingerprint_parts else []
                 raise ModelMismatchError(
                     f"llama-server does not compute model={model.name!r} as the reference server does: {difference}. "
                     "Restart it with the reference's RoPE options, control vectors, --override-kv and cache types, "
-                    f"which are {options=}. If it has them, {INSPECTION_ADVICE}"
+                    f"which are {options=}. If it has them, "
+                    + (INSPECTION_ADVICE if uncertainty else "use the reference's build of llama.cpp")
                 )
-        elif not self._verifier.is_trusted:
+        elif uncertainty and not self._verifier.is_trusted:
             raise ModelMismatchError(
                 f"{uncertainty}, and the routers' entry of model={model.name!r} has no probe. Ask the operator to "
                 f"repeat `nobleflow fingerprint` with release 0.6.0 or later, or {INSPECTION_ADVICE}, or {TRUST_ADVICE}"

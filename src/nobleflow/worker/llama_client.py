@@ -1,6 +1,7 @@
 """The requests that a worker makes to llama.cpp's llama-server."""
 
 import contextlib
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 import aiohttp
@@ -11,6 +12,7 @@ from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.tools import FunctionCall, ToolCall
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 
+TESTED_BUILD = 9222
 _PIECE_LENGTH = 8192
 _MAX_TOKENS_PER_CUT = 32
 """The most tokens that a cut through a word or a special token adds."""
@@ -133,6 +135,10 @@ class SavedSlot(Struct):
     """In bytes; 0 after a failure."""
 
 
+class _SlotState(Struct):
+    speculative: bool
+
+
 class _Prompt(Struct):
     prompt: str
 
@@ -212,6 +218,8 @@ class LlamaClient:
         self.reply_count = 0
         self.has_seen_sleep = False
         """After a sleep, the server loads its model's files again."""
+        self.handle_sleep: Callable[[], None] = lambda: None
+        """Called for each reply that says that the server sleeps, which has emptied its slots."""
 
     @property
     def url(self) -> str:
@@ -234,11 +242,20 @@ class LlamaClient:
         except msgspec.ValidationError as error:
             raise LlamaServerError(f"no valid answer from llama-server at {self._url}/props: {error}") from error
         self.reply_count -= properties.is_sleeping
-        self.has_seen_sleep |= properties.is_sleeping
+        if properties.is_sleeping:
+            self.has_seen_sleep = True
+            self.handle_sleep()
         return msgspec.structs.replace(properties, is_sleeping=False)
 
     async def get_model_metadata(self) -> ModelMetadata:
         return (await self._send_request("/v1/models", None, _ModelList)).data[0].meta
+
+    async def may_speculate(self) -> bool:
+        """Only /slots reports every kind of speculative decoding, and --no-slots disables it."""
+        try:
+            return any(slot.speculative for slot in await self._send_request("/slots", None, list[_SlotState]))
+        except LlamaRequestError:
+            return True
 
     async def list_lora_adapters(self) -> list[LoraAdapter]:
         return await self._send_request("/lora-adapters", None, list[LoraAdapter])
@@ -336,7 +353,12 @@ class LlamaClient:
         """The server reports them only as the bias with which it implements `ignore_eos`."""
         settings = settings | {"n_predict": 1, "ignore_eos": True}
         reply = await self._request_completion(0, [0], settings, False, _Settings)
-        return sorted({bias["token"] for bias in reply.generation_settings["logit_bias"]})
+        if not (token_ids := sorted({bias["token"] for bias in reply.generation_settings["logit_bias"]})):
+            raise LlamaServerError(
+                "llama-server lists no stop tokens, as builds 8224 and 8646 do, so answers would not end: "
+                f"use build {TESTED_BUILD}"
+            )
+        return token_ids
 
     async def _request_completion(
         self,

@@ -21,7 +21,7 @@ from nobleflow.protocol.generation import ChatMessage, FingerprintParts
 from nobleflow.protocol.model_source import ModelSource, select_server_options
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.protocol.worker import ServedModel
-from nobleflow.worker.gguf import list_shards, read_metadata
+from nobleflow.worker.gguf import GgufHeader, list_shards, read_header
 from nobleflow.worker.llama_client import (
     LlamaClient,
     LlamaRequestError,
@@ -64,6 +64,8 @@ class ModelIdentity:
     chat_template: str
     sample_prompts: list[list[int] | None]
     model_options: tuple[str, ...]
+    short_rope_tokens: int = 0
+    """With LongRoPE, a context above this size selects other factors at every position. Otherwise 0."""
 
     def compute_fingerprint(self, context_tokens: int) -> str:
         digest = self.file_digest.copy()
@@ -86,7 +88,7 @@ class ModelIdentity:
         return FingerprintParts(file_hash, template_hash, prompts_hash, context_tokens, self.model_options)
 
     def list_differences(self, model: ServedModel, context_tokens: int) -> list[str]:
-        """Return why a server with slots of `context_tokens` cannot serve `model`. A larger context is no obstacle."""
+        """Return why a server with slots of `context_tokens` cannot serve `model`."""
         differences = []
         if self.compute_fingerprint(model.context_tokens) != model.fingerprint:
             parts = self.compute_parts(context_tokens)
@@ -98,6 +100,11 @@ class ModelIdentity:
         if context_tokens < model.context_tokens:
             differences.append(
                 f"a slot has {context_tokens=} and needs {model.context_tokens} (raise --ctx-size or lower --parallel)"
+            )
+        if model.context_tokens <= self.short_rope_tokens < context_tokens:
+            differences.append(
+                f"a slot has {context_tokens=}, and above {self.short_rope_tokens} this model uses other RoPE factors "
+                "(lower --ctx-size, or omit --kv-unified)"
             )
         return differences
 
@@ -118,6 +125,7 @@ class LoadedModel:
     default_options: dict[str, Any]
     adapters: list[LoraAdapter]
     file_watcher: FileWatcher
+    has_sliding_window: bool
     has_hidden_options: bool
     uncertainty: str | None
     """Why `identity` may not describe what the server computes, so that only a probe can tell."""
@@ -142,7 +150,7 @@ async def examine_model(client: LlamaClient, model_file: Path | None, verifier: 
         hashes = {
             file: (await asyncio.to_thread(_hash_files, [file])).hexdigest()[:16] for file in files[len(shards) :]
         }
-        metadata = await asyncio.to_thread(read_metadata, shards[0])
+        headers = [await asyncio.to_thread(read_header, shard) for shard in shards]
         all_digests = " ".join([digest.hexdigest(), *hashes.values()])
         is_proven = verifier.verify_files(files, all_digests, properties.media_marker, process, seen_at)
     except (OSError, ValueError) as error:
@@ -151,14 +159,29 @@ async def examine_model(client: LlamaClient, model_file: Path | None, verifier: 
     model_options = [
         f"{option.name} {hashes[option.file] + ':' if option.file else ''}{option.value}" for option in options
     ]
-    identity = ModelIdentity(digest, properties.chat_template, prompts, tuple(sorted(model_options)))
+    identity = ModelIdentity(
+        digest, properties.chat_template, prompts, tuple(sorted(model_options)), _get_short_rope_tokens(headers)
+    )
     uncertainty = None if is_proven else f"model_file={shards[0]} may have been overwritten since llama-server started"
     if has_hidden_options := process is None or process.environment is None:
         uncertainty = "llama-server's process or its environment is not visible here, so its options are unknown"
-    default_options = get_default_options(metadata)
     return LoadedModel(
-        properties, process, shards, identity, default_options, adapters, file_watcher, has_hidden_options, uncertainty
+        properties,
+        process,
+        shards,
+        identity,
+        get_default_options(headers[0].metadata),
+        adapters,
+        file_watcher,
+        headers[0].get_model_count("attention.sliding_window") > 0,
+        has_hidden_options,
+        uncertainty,
     )
+
+
+def _get_short_rope_tokens(headers: list[GgufHeader]) -> int:
+    has_long_factors = any("rope_factors_long.weight" in header.tensor_names for header in headers)
+    return headers[0].get_model_count("rope.scaling.original_context_length") if has_long_factors else 0
 
 
 def _locate_model_file(

@@ -5,6 +5,7 @@ See journal/llama-context-cache.md.
 """
 
 import time
+from array import array
 from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -47,6 +48,8 @@ class Slot:
     """The most that its job can use; 0 if it has none."""
     queued_count: int = 0
     """The operations that must precede its job's first call."""
+    has_job_call: bool = False
+    """Until its job has made a call, `token_ids` may belong to another response."""
 
     def count_cached_tokens(self, scope: bytes, context: list[int]) -> int:
         if scope != self.scope:
@@ -65,8 +68,16 @@ class _Operation(NamedTuple):
 
 class SlotTable:
     def __init__(
-        self, client: LlamaClient, layout: SlotLayout, host_memory: HostMemory, prefill_tokens_per_second: float
+        self,
+        client: LlamaClient,
+        layout: SlotLayout,
+        host_memory: HostMemory,
+        prefill_tokens_per_second: float,
+        *,
+        needs_checkpoints: bool,
     ) -> None:
+        """With `needs_checkpoints`, the server can shorten a cache only to a checkpoint, and a restore has none."""
+        self._needs_checkpoints = needs_checkpoints
         self.layout = layout
         self.cache = ContextCache(
             host_token_count=host_memory.token_count,
@@ -90,9 +101,12 @@ class SlotTable:
         if self.layout.shared_token_count and reserved_token_count > unused_count:
             return None
         hit = self.cache.take_hit(job, context)
-        hit = hit if hit and self._is_worth_using(hit) else None
+        if hit and not self._is_worth_using(hit):
+            if hit.is_continued:
+                self._erase_entry(hit.entry)
+            hit = None
         slot = self._select_slot(hit)
-        slot.reserved_token_count = reserved_token_count
+        slot.reserved_token_count, slot.has_job_call = reserved_token_count, False
         is_in_slot = hit is not None and hit.entry.slot_index is not None
         for entry in self._list_displaced_entries(slot, unused_count - reserved_token_count):
             self._displace_entry(entry, job, is_decoding=is_decoding)
@@ -103,15 +117,25 @@ class SlotTable:
         job.copy_seconds = self.predict_queued_seconds()
         return slot
 
-    def release_slot(self, slot: Slot, job: Job, scope: bytes) -> None:
+    def release_slot(self, slot: Slot, job: Job, scope: bytes, context: list[int]) -> None:
+        """Only the job's own tokens may stay under its receipt, or another response's deletion would miss them."""
         slot.reserved_token_count = 0
-        token_ids = slot.token_ids if slot.scope == scope and not slot.queued_count else []
+        is_own = slot.has_job_call or context[: len(slot.token_ids)] == slot.token_ids
+        token_ids = slot.token_ids if is_own and slot.scope == scope and not slot.queued_count else []
         if not self.cache.add_entry(job, token_ids, slot.index):
             self._queue_erasure(slot)
+
+    def forget_slots(self) -> None:
+        """The server has emptied them."""
+        for slot in self._slots:
+            slot.scope, slot.token_ids, slot.is_erased = None, [], True
+        self.cache.remove_entries([entry.receipt for entry in self.cache.list_slot_entries()])
 
     def _is_worth_using(self, hit: CacheHit) -> bool:
         """An entry that the job does not continue stays in the cache, so ignoring it loses nothing."""
         entry = hit.entry
+        if self._needs_checkpoints and entry.slot_index is None and hit.token_count < len(entry.token_ids):
+            return False
         if hit.is_continued:
             return True
         if entry.slot_index is not None:
@@ -189,6 +213,7 @@ class SlotTable:
         """Meanwhile the entry may be deleted, or taken by a job whose restore follows."""
         start_time = time.perf_counter()
         if slot.scope == entry.scope and await self._host_memory.save_slot(slot.index, entry):
+            entry.token_ids = array("I", slot.token_ids)  # A call may have completed after its job had left.
             self.cache.saves.record_copy(len(entry.token_ids), time.perf_counter() - start_time)
         elif self.cache.entries.get(entry.receipt) is entry:
             self.cache.remove_entries([entry.receipt])
@@ -208,16 +233,15 @@ class SlotTable:
         self, slot: Slot, scope: bytes, context: list[int], token_count: int, settings: dict[str, Any]
     ) -> Completion:
         """Extend the slot's cache to `context`, and sample `token_count` tokens."""
-        reuses_cache = slot.scope == scope
-        is_whole_cache = reuses_cache and slot.token_ids == context
-        slot.token_ids, slot.is_erased = context[: slot.count_cached_tokens(scope, context)], False
-        if is_whole_cache:
-            # The server would step back by one token, and abort if the model has recurrent layers.
-            reuses_cache = len(context) > 1
-            await self._client.complete(slot.index, context[:-1] or context, 1, settings, reuses_cache)
+        reuses_cache, cached_count = slot.scope == scope, slot.count_cached_tokens(scope, context)
+        slot.token_ids, slot.is_erased, slot.has_job_call = context[:cached_count], False, True
+        if cached_count == len(context):
+            # With recurrent layers, the server aborts if a prompt ends where the cache or a checkpoint does.
+            # So no prompt is a prefix of the cache: this call replaces the last token.
+            await self._client.complete(slot.index, [*context[:-1], 0 if context[-1] else 1], 1, settings, True)
         completion = await self._client.complete(slot.index, context, token_count, settings, reuses_cache)
         # The server has not evaluated the last token that it sampled.
-        slot.scope, slot.token_ids = scope, context + completion.tokens[:-1]
+        slot.scope, slot.token_ids, slot.is_erased = scope, context + completion.tokens[:-1], False
         return completion
 
     def close(self) -> None:

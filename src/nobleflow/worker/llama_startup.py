@@ -30,6 +30,7 @@ CALIBRATION_TOKENS = 192
 DEFAULT_SERVER_SLOT_COUNT = 4
 """Without --parallel, the server has this many slots in one context, and reports the whole context for each."""
 
+_RECURRENCE_TEST_TOKENS = 24
 _REQUEST = GenerationRequest(ignore_eos=True)
 
 
@@ -68,15 +69,21 @@ async def create_llama_generator(
     predictor = fit_predictor(decode_seconds, prefill_seconds)
     prefill_speed = compute_prefill_work(token_count) / prefill_seconds[token_count]
 
-    host_memory = HostMemory(client, greedy_settings)
+    host_memory, may_speculate = HostMemory(client, greedy_settings), await client.may_speculate()
     if cache_byte_count != 0:
         try:
+            if may_speculate:  # A restore omits a draft model's cache. The server then aborts, or mixes up slots.
+                raise UnsuitableDirectoryError("llama-server has speculative decoding or --no-slots")
             await host_memory.calibrate(find_save_directory(loaded_model.process), cache_byte_count)
             speed = round(host_memory.save_tokens_per_second)
             print_event(HostCacheEnabled(host_memory.byte_count, host_memory.token_count, speed))
         except UnsuitableDirectoryError as error:
             print_event(HostCacheDisabled(str(error)))
     layout = await _find_slot_layout(sampler, loaded_model, slot_count, context)
+    is_recurrent = await _detect_recurrent_layers(sampler, context[:_RECURRENCE_TEST_TOKENS])
+    for slot_index in range(properties.total_slots):  # An earlier run may have left conversations.
+        await host_memory.clear_slot(slot_index)
+    needs_checkpoints = is_recurrent or loaded_model.has_sliding_window
     profile = GeneratorProfile(
         model,
         fingerprint,
@@ -88,13 +95,15 @@ async def create_llama_generator(
     )
     return LlamaGenerator(
         client,
-        SlotTable(client, layout, host_memory, prefill_speed),
+        SlotTable(client, layout, host_memory, prefill_speed, needs_checkpoints=needs_checkpoints),
         sampler,
         CandidateSampler(tokens, stop_token_ids),
         MatcherPool(tokens, {*control_token_ids, *stop_token_ids}),
         profile,
         predictor,
         properties.context_tokens,
+        # After a rejected draft, the server restores a recurrent state but applies the penalties wrongly.
+        needs_single_tokens=is_recurrent and may_speculate,
     )
 
 
@@ -118,6 +127,13 @@ async def _time_prefill(sampler: ServerSampler, context: list[int]) -> float:
     start_time = time.perf_counter()
     await sampler.sample_tokens(0, context, 1, _REQUEST, reuses_cache=False)
     return time.perf_counter() - start_time
+
+
+async def _detect_recurrent_layers(sampler: ServerSampler, context: list[int]) -> bool:
+    """Their state cannot be truncated, so the server evaluates more than the one token in which a prompt differs."""
+    await sampler.sample_tokens(0, context, 1, _REQUEST, reuses_cache=False)
+    completion = await sampler.sample_tokens(0, [*context[:2], 0], 1, _REQUEST, reuses_cache=True)
+    return completion.timings.prompt_n > 1
 
 
 async def _detect_clearing_of_idle_slots(sampler: ServerSampler, cached_context: list[int]) -> bool:

@@ -36,6 +36,7 @@ STATUS_INTERVAL_SECONDS = 10.0
 POLL_INTERVAL_SECONDS = 0.1
 BACK_END_RETRY_SECONDS = 0.5
 CREDENTIAL_RELOAD_SECONDS = 1.0
+ERASURE_TIMEOUT_SECONDS = 30.0
 CLAIM_TIMEOUT_SECONDS = 4.0
 """How long a departing worker without jobs waits to learn its pay. This covers two attempts of each claim."""
 
@@ -122,6 +123,10 @@ class WorkerRunner:
                 generator_task = tasks.create_task(self._back_end.run_generator())
                 while not self._must_stop_back_end:
                     await (self._wait_for_resume() if self._pause_requests.is_paused else self._run_agent(generator))
+                # The generator erases its users' contexts, unless the server ends with it.
+                deadline = time.monotonic() + (0 if self._stop_back_end else ERASURE_TIMEOUT_SECONDS)
+                while generator.step_end_time and time.monotonic() < deadline and self._signal_count < 2:
+                    await asyncio.sleep(POLL_INTERVAL_SECONDS)
                 generator_task.cancel()
         finally:
             if self._stop_back_end:

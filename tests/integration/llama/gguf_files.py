@@ -58,11 +58,20 @@ def write_gguf_file(path, metadata, tensors):
 
 
 def write_model(
-    path, *, seed=0, metadata=None, written_bytes=b"abcdefghijklmnopqrstuvwxyz", control_tokens=(), sliding_window=0
+    path,
+    *,
+    seed=0,
+    metadata=None,
+    written_bytes=b"abcdefghijklmnopqrstuvwxyz",
+    control_tokens=(),
+    sliding_window=0,
+    is_recurrent=False,
+    extra_tensors=None,
 ):
     """The tokens are three control tokens, the 256 bytes, `ab` and `control_tokens`.
 
     It writes `written_bytes` and END_OF_TEXT. With `sliding_window`, it is a Gemma 3, whose sixth layer is global.
+    With `is_recurrent`, it is an LFM2, whose first layer is a convolution.
     """
     printable_bytes = [*range(33, 127), *range(161, 173), *range(174, 256)]
     other_bytes = [byte for byte in range(256) if byte not in printable_bytes]
@@ -104,6 +113,16 @@ def write_model(
         tensors |= {f"blk.{index}.{name}": np.ones(WIDTH) for name in ("attn_norm", "ffn_norm")}
         for name in ("attn_q", "attn_k", "attn_v", "attn_output", "ffn_gate", "ffn_up", "ffn_down"):
             tensors[f"blk.{index}.{name}"] = generator.normal(0, 0.1, (WIDTH, WIDTH))
+    if is_recurrent:
+        metadata = {key.replace("llama.", "lfm2."): value for key, value in metadata.items()}
+        metadata |= {"general.architecture": "lfm2", "lfm2.shortconv.l_cache": 3}
+        metadata["lfm2.attention.head_count_kv"] = [0, 4]
+        tensors = {name: tensor for name, tensor in tensors.items() if name[:11] != "blk.0.attn_" or "norm" in name}
+        tensors["token_embd_norm"] = tensors.pop("output_norm")
+        tensors |= {f"blk.1.attn_{name}_norm": np.ones(32) for name in "qk"}
+        for name, shape in (("conv", (WIDTH, 3)), ("in_proj", (3 * WIDTH, WIDTH)), ("out_proj", (WIDTH, WIDTH))):
+            tensors[f"blk.0.shortconv.{name}"] = generator.normal(0, 0.05, shape)
+    tensors |= extra_tensors or {}
     return write_gguf_file(path, metadata, {f"{name}.weight": tensor for name, tensor in tensors.items()})
 
 

@@ -59,6 +59,11 @@ def describe_entry(entry):
     return [ServedModel(entry.name, entry.fingerprint, entry.context_tokens, entry.fingerprint_parts)]
 
 
+def replace_probe(entry, **fields):
+    replace, parts = msgspec.structs.replace, entry.fingerprint_parts
+    return replace(entry, fingerprint_parts=replace(parts, probe=replace(parts.probe, **fields)))
+
+
 async def generate_answer(router, max_tokens, *, prefix="", sampling=None, **parameters):
     """Return the text after `prefix`, and the finish reason. `sampling` is that of the model's entry."""
     request = GenerationRequest(messages=[ChatMessage(**message) for message in MESSAGES], **parameters)

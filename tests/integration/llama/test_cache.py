@@ -75,13 +75,52 @@ async def test_restored_conversation_does_not_resume_from_another_wallets_checkp
     options = ("--parallel", 1, "--ubatch-size", 64, "--slot-save-path", save_directory)
     server = await start_server(*options, model=model_file)
     router, evaluated_counts = await start_worker(server), record_evaluated_counts(server, monkeypatch)
-    for receipt, text in (("first", "a" * 900), ("other", "b" * 300), ("edited", "a" * 500 + "c")):
+    turns = [("a" * 900, 0), ("b" * 300, 0), ("a" * 901, 900), ("a" * 500 + "c", 500)]
+    for index, (text, cached_count) in enumerate(turns):
         evaluated_counts.clear()
-        start_turn(router, receipt, list(map(get_token_id, text)), text[0].encode(), 1)
-        await wait_for_answer(router, receipt)
+        start_turn(router, f"turn-{index}", list(map(get_token_id, text)), text[0].encode(), 1)
+        await wait_for_answer(router, f"turn-{index}")
+        assert router.list_frames(Accepted)[-1].cached_token_count == cached_count
 
-    assert router.list_frames(Accepted)[-1].cached_token_count == 500
     assert evaluated_counts[-1] == 501
+
+
+@pytest.mark.parametrize("layers", [{"sliding_window": 64}, {"is_recurrent": True}], ids=str)
+async def test_saved_context_is_no_hit_if_the_server_cannot_shorten_it(
+    start_server, start_worker, save_directory, tmp_path, layers
+):
+    model_file = write_model(tmp_path / "other.gguf", **layers)
+    router = await start_worker(
+        await start_server("--parallel", 1, "--slot-save-path", save_directory, model=model_file)
+    )
+    for index, text in enumerate(("a" * 300, "b" * 300, "a" * 300, "b" * 301)):
+        start_turn(router, f"turn-{index}", list(map(get_token_id, text)), text[0].encode(), 1)
+        await wait_for_answer(router, f"turn-{index}")
+
+    assert [frame.cached_token_count for frame in router.list_frames(Accepted)] == [0, 0, 0, 300]
+    assert len(list(save_directory.iterdir())) == 1
+
+
+async def test_prompt_that_ends_at_a_checkpoint_does_not_abort_the_server(start_server, start_worker, tmp_path):
+    model_file = write_model(tmp_path / "lfm2.gguf", is_recurrent=True)
+    server, reference = [await start_server("--parallel", 1, model=model_file) for _ in range(2)]
+    router = await start_worker(server)
+    for removed_count in range(7):
+        prompt = list(map(get_token_id, f"{removed_count} the tide " * 16))
+        for length in (len(prompt), len(prompt) - removed_count):
+            start_turn(router, receipt := f"turn-{len(router.list_frames(Accepted))}", prompt[:length], b"a", 2)
+            assert (await wait_for_answer(router, receipt))[0] == await fetch_cold_answer(reference, prompt[:length], 2)
+
+
+@pytest.mark.parametrize("options", [[], ["--no-slots"]])
+async def test_later_turn_on_a_server_with_a_draft_model_is_right(
+    start_server, start_worker, save_directory, model_file, options
+):
+    options = [*options, "--parallel", 1, "--slot-save-path", save_directory, "--model-draft", model_file]
+    router, reference = await start_worker(await start_server(*options, "--threads-draft", 1)), await start_server()
+    for index, text in enumerate(("a" * 300, "b" * 30, "a" * 320)):
+        start_turn(router, f"turn-{index}", prompt := list(map(get_token_id, text)), text[0].encode(), 1)
+        assert (await wait_for_answer(router, f"turn-{index}"))[0] == await fetch_cold_answer(reference, prompt, 1)
 
 
 async def test_extra_sequences_fill_a_shared_context_without_losing_their_caches(

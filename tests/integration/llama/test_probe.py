@@ -1,9 +1,10 @@
-"""A server that the worker cannot inspect serves only if it computes what the reference server computed."""
+"""A server serves only if it computes what the reference server computed."""
 
 import asyncio
 import os
 
 import msgspec
+import numpy as np
 import psutil
 import pytest
 
@@ -11,7 +12,7 @@ from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEndUnavailabl
 from nobleflow.worker.llama_client import LlamaServerError
 from nobleflow.worker.status import Probing
 from tests.integration.llama.gguf_files import write_control_vector, write_model
-from tests.integration.llama.servers import describe_entry, wait_until_start_is_past
+from tests.integration.llama.servers import describe_entry, replace_probe, wait_until_start_is_past
 from tests.support.integration.commands import run_command
 from tests.unit.worker.llama_support import create_back_end
 
@@ -151,21 +152,41 @@ async def test_file_that_was_overwritten_in_place_before_the_first_worker_is_ref
     assert "may have been overwritten" in result.stderr
 
 
-async def test_only_an_uncertain_server_is_probed(entry, start_server, model_file, tmp_path):
+async def test_inspected_server_is_probed_too(entry, start_server, tmp_path):
     server, events = await start_server(), []
-    back_end = create_back_end(
-        server.client, tmp_path / "first", is_trusted=False, print_event=events.append, cache_byte_count=0
+    back_end = create_back_end(server.client, tmp_path, is_trusted=False, print_event=events.append, cache_byte_count=0)
+    scores = tuple(
+        (position, token_id, score - 0.2) for position, token_id, score in entry.fingerprint_parts.probe.scores
     )
-    assert (await back_end.create_generator()).profile.model_fingerprint == entry.fingerprint
+    await assert_refused(back_end, describe_entry(replace_probe(entry, scores=scores)), "log probabilities differ")
+    await assert_refused(back_end, describe_entry(replace_probe(entry, stop_token_ids=(1,))), "ends answers at")
+    assert await assert_accepted(back_end, describe_entry(entry)) == entry.fingerprint
+    assert list(map(type, events)) == [Probing] * 3
+
+
+async def test_only_an_uncertain_server_needs_a_probe(entry, start_server, model_file, tmp_path):
+    server, models = await start_server(), describe_entry(remove_probe(entry))
+    back_end = create_back_end(server.client, tmp_path / "first", is_trusted=False)
+    assert await assert_accepted(back_end, models) == entry.fingerprint
     await wait_until_start_is_past(server)
     model_file.chmod(0o640)
     assert (await back_end.create_generator()).profile.model_fingerprint == entry.fingerprint
-    assert not events
-    back_end = create_back_end(
-        server.client, tmp_path / "second", is_trusted=False, print_event=events.append, cache_byte_count=0
-    )
+    back_end = create_back_end(server.client, tmp_path / "second", is_trusted=False)
+    await assert_refused(back_end, models, "has no probe")
     assert await assert_accepted(back_end, describe_entry(entry)) == entry.fingerprint
-    assert list(map(type, events)) == [Probing]
+
+
+async def test_context_that_selects_other_rope_factors_is_refused(start_server, tmp_path):
+    """The factors are so close that the probe would miss them."""
+    metadata = {"llama.rope.scaling.type": "longrope", "llama.rope.scaling.original_context_length": 512}
+    factors = {"rope_factors_short": np.ones(16), "rope_factors_long": np.full(16, 1.001)}
+    model_file = write_model(tmp_path / "long.gguf", metadata=metadata, extra_tensors=factors)
+    servers = {size: await start_server("--ctx-size", 2 * size, model=model_file) for size in (256, 512, 768, 1024)}
+    for reference_size, size in ((256, 512), (768, 1024)):
+        entry = await servers[reference_size].export_entry(tmp_path)
+        assert await assert_accepted(create_back_end(servers[size].client, tmp_path), describe_entry(entry))
+    models = describe_entry(await servers[512].export_entry(tmp_path))
+    await assert_refused(create_back_end(servers[768].client, tmp_path), models, "above 512 .* other RoPE factors")
 
 
 async def test_running_worker_notices_an_overwrite_that_keeps_the_size_and_the_time(

@@ -217,3 +217,15 @@ async def test_cluster_answers_like_the_reference(start_server, start_cluster, t
             )
             answer = completion.choices[0].message.content, completion.choices[0].finish_reason
             assert answer == await reference.fetch_answer(40, **parameters), parameters
+
+
+async def test_speculation_does_not_change_the_penalties_of_a_recurrent_model(start_server, start_worker, tmp_path):
+    model_file = write_model(tmp_path / "lfm2.gguf", is_recurrent=True)
+    draft_file = write_model(tmp_path / "draft.gguf", seed=1)
+    options = ("--model-draft", draft_file, "--threads-draft", 1, "--spec-draft-p-min", 0)
+    router, reference = (
+        await start_worker(await start_server(*options, model=model_file)),
+        await start_server(model=model_file),
+    )
+    parameters = {"temperature": 0, "frequency_penalty": 0.5, "ignore_eos": True}
+    assert await generate_answer(router, 100, **parameters) == await reference.fetch_answer(100, **parameters)

@@ -21,10 +21,12 @@ from nobleflow.protocol.sampling import SamplerOptions, SamplingDefaults
 from nobleflow.worker import llama_candidates
 from nobleflow.worker.interface import WorkerError
 from tests.integration.llama.gguf_files import END_OF_TEXT, get_token_id, write_model
+from tests.integration.llama.servers import replace_probe
 from tests.support.integration.commands import run_command
 
 MAX_ROUNDING_MARGIN = 0.1
 LIMITS = AuditLimits(max_mean_margin=0.016, max_token_margin=2)
+LATE_PENALTIES = ("top_k", "penalties", "temperature")
 GRAMMAR = build_grammar({"type": "array", "items": {"type": "string", "maxLength": 5}, "minItems": 4, "maxItems": 4})
 
 
@@ -115,6 +117,7 @@ async def test_unscorable_requests_are_refused_and_leave_the_scorer_usable(serve
             build_request(seed=-1),
             build_request(repetition_penalty=0.01),
             build_request(sampler_options=SamplerOptions(dry_multiplier=0.8)),
+            build_request(temperature=0, frequency_penalty=1, sampler_options=SamplerOptions(samplers=LATE_PENALTIES)),
             build_request(grammar="start: undefined"),
         ):
             with pytest.raises(UnscorableAnswerError):
@@ -129,6 +132,10 @@ async def test_scorer_refuses_what_would_fail_honest_workers(entry, open_scorer,
         ({"model_file": tmp_path / "absent.gguf"}, "cannot audit"),
         ({"entry": replace(entry, fingerprint_parts=parts)}, "--rope-scale 2"),
         ({"entry": replace(entry, sampling=SamplingDefaults(xtc_probability=0.5))}, "xtc"),
+        ({"entry": replace(entry, sampling=SamplingDefaults(samplers=LATE_PENALTIES))}, "put penalties first"),
+        ({"entry": replace(entry, sampling=SamplingDefaults(samplers=("top_k",)))}, "include temperature"),
+        ({"entry": replace_probe(entry, stop_token_ids=(1,))}, "ends answers at"),
+        ({"entry": replace_probe(entry, scores=((64, 100, 1.0),))}, "log probabilities differ"),
     ):
         with pytest.raises(ConfigError, match=message):
             async with open_scorer(**arguments):

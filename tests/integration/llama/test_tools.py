@@ -13,7 +13,7 @@ from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 from nobleflow.worker import grammar_process
 from nobleflow.worker.llama_formats import detect_formats
 from tests.integration.llama.gguf_files import build_tool_template, get_token_id, write_model
-from tests.integration.llama.servers import generate_answer
+from tests.integration.llama.servers import describe_entry, generate_answer
 from tests.support.vocabularies import get_token_bytes
 from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import wait_for_answer
@@ -57,8 +57,10 @@ async def test_worker_that_renders_tools_otherwise_serves_only_plain_requests(st
     assert entry.tool_format == ToolFormat("hermes")
     assert get_token_bytes(read_model_vocabulary(entry), CLOSING_ID) == b"</tool_call>"
     for server, is_capable in ((reference, True), (other, False)):
-        [hello] = (await start_worker(server)).list_frames(Hello)
-        assert hello.model_fingerprint == entry.fingerprint
+        router = await start_worker(server)
+        assert await router.back_end.adapt_generator(describe_entry(entry))
+        assert router.generator.profile.model_fingerprint == entry.fingerprint
+        [hello] = router.list_frames(Hello)
         assert (GRAMMAR in check_capabilities(hello, [entry]).capabilities) == is_capable
 
 

@@ -39,6 +39,7 @@ class FakeLlamaServer:
         self.restore_count = 0
         self.clears_idle_slots = self.is_context_full = self.writes_special_tokens = self.is_loading = False
         self.header = ""
+        self.stop_biases = [{"token": END_OF_TEXT}]
         self.bos_token_ids = []
         self.reasoning_format = None
         self.before_completion = lambda body: None
@@ -69,6 +70,8 @@ class FakeLlamaServer:
         match request.path:
             case "/props":
                 return web.json_response(self.properties)
+            case "/slots":
+                return web.json_response([{"speculative": False}])
             case "/lora-adapters":
                 return web.json_response([])
             case "/apply-template":
@@ -92,7 +95,7 @@ class FakeLlamaServer:
                     {"choices": [{"message": {"content": content, "reasoning_content": reasoning}}]}
                 )
             case "/completion" if body.get("response_fields") == ["generation_settings"]:
-                return web.json_response({"generation_settings": {"logit_bias": [{"token": END_OF_TEXT}]}})
+                return web.json_response({"generation_settings": {"logit_bias": self.stop_biases}})
             case "/completion" if "n_probs" in body and "id_slot" in body:
                 scores = [{"id": i, "logprob": -1.0 - i} for i in range(body["n_probs"])]
                 return web.json_response({"completion_probabilities": [{"top_logprobs": scores}]})
@@ -135,7 +138,7 @@ class FakeLlamaServer:
             return web.json_response({"error": {"message": "Prompt contains invalid tokens"}}, status=400)
         self.completions.append(body)
         cache = self.caches.get(body["id_slot"], []) if body["cache_prompt"] else []
-        if prompt == cache:  # With recurrent layers, the real server aborts.
+        if prompt == cache[: len(prompt)]:  # With recurrent layers, the real server may abort.
             return web.json_response({"error": {"message": "failed to remove sequence"}}, status=502)
         cached_count = next(i for i in range(len(prompt)) if i == len(prompt) - 1 or [prompt[i]] != cache[i : i + 1])
         self.evaluated_token_count += len(prompt) - cached_count

@@ -28,7 +28,12 @@ async def get_fingerprint(client, directory, model_file=None, *, is_trusted=True
 
 async def connect_worker(back_end):
     """Return the router's end of the connection. The caller cancels its `generator_task`."""
-    generator = await back_end.create_generator()
+    connection = connect_generator(await back_end.create_generator())
+    connection.back_end, connection.generator_task = back_end, asyncio.create_task(back_end.run_generator())
+    return connection
+
+
+def connect_generator(generator):
     time = VirtualTime()
     connections = []
 
@@ -39,8 +44,7 @@ async def connect_worker(back_end):
 
     WorkerAgent(generator, router_urls=["ws://a"], dialer=Dialer(), clock=time, timers=time, random=Random(1)).start()
     connection = connections[0].welcome(reads_preparing=True, reads_cache_reports=True)
-    connection.back_end, connection.generator = back_end, generator
-    connection.generator_task = asyncio.create_task(back_end.run_generator())
+    connection.generator = generator
     return connection
 
 

@@ -14,9 +14,10 @@ from nobleflow.worker.context_cache import CopyMeter
 from nobleflow.worker.llama_host_memory import UnsuitableDirectoryError, find_save_directory
 from nobleflow.worker.llama_process import ServerProcess
 from nobleflow.worker.llama_slots import SlotLayout
+from nobleflow.worker.runner import WorkerRunner
 from tests.support.waiting import wait_until
 from tests.unit.worker.fake_llama_server import ANSWER_IDS, CONTEXT_TOKENS
-from tests.unit.worker.llama_support import connect_worker, create_back_end, wait_for_answer
+from tests.unit.worker.llama_support import connect_generator, connect_worker, create_back_end, wait_for_answer
 
 RECEIPTS = (f"job-{index}" for index in itertools.count())
 
@@ -105,6 +106,39 @@ async def test_conversation_that_is_deleted_during_its_save_leaves_no_file(start
 
     await wait_for_answer(router, receipt)
     assert list_held_bytes(server) == b"b"
+
+
+async def test_job_that_made_no_call_does_not_inherit_another_responses_context(start_worker, server):
+    router = await start_worker(total_slots=2, cache_token_count=0)
+    deleted_receipt, _ = await run_turn(router, server, b"a" * 300, b"alice")
+    server.blocked_paths = {"/completion"}
+    other_receipt = start_turn(router, b"b" * 300, b"bob")
+    await wait_until(lambda: server.last_blocked_path == "/completion")
+    cancelled_receipt = start_turn(router, b"c" * 300, b"alice")
+    await wait_until(lambda: len(router.list_frames(Accepted)) == 3)
+
+    router.deliver(Stop(cancelled_receipt))
+    router.deliver(Forget([deleted_receipt]))
+    server.blocked_paths = set()
+
+    await wait_for_answer(router, other_receipt)
+    assert list_reported_receipts(router) == {other_receipt}
+    await wait_until(lambda: list_held_bytes(server) == b"b")
+
+
+async def test_start_erases_the_contexts_of_an_earlier_run(start_worker, server):
+    server.caches = {index: list(b"secret") for index in range(6)}
+    await start_worker(total_slots=6)
+    assert list_held_bytes(server) == b""
+
+
+async def test_context_that_a_sleep_has_emptied_is_no_hit(start_worker, server):
+    router = await start_worker()
+    await run_turn(router, server, b"a" * 300, b"a")
+    server.caches, server.properties["is_sleeping"] = {}, True
+    server.before_completion = lambda body: server.properties.pop("is_sleeping", None)
+    _, cached_count = await run_turn(router, server, b"a" * 300 + b"\0b", b"a")
+    assert router.list_frames(Accepted)[-1].cached_token_count == cached_count == 0
 
 
 async def test_lost_file_costs_only_a_prefill(start_worker, server):
@@ -196,7 +230,7 @@ async def test_shared_context_takes_extra_sequences_that_fit_and_displaces_idle_
         await wait_until(lambda receipt=receipt: any(getattr(f, "receipt", "") == receipt for f in router.frames))
 
     assert router.list_frames(Refused) == [Refused("too-large", "full", 100)]
-    await wait_until(lambda: sum(map(len, server.caches.values())) == 201)
+    await wait_until(lambda: sum(len(cache) for cache in server.caches.values() if cache != [0]) == 200)
     assert list_held_bytes(server) == b"\7a"
 
 
@@ -227,3 +261,29 @@ def test_prompts_are_saved_only_in_private_memory(tmp_path, monkeypatch, file_sy
     assert find_directory("tmpfs", 0o770) == tmp_path
     with pytest.raises(UnsuitableDirectoryError, match=message):
         find_directory(file_system, mode)
+
+
+async def test_exit_waits_for_the_erasure_of_contexts(server, client, tmp_path, monkeypatch):
+    async def run_agent(generator):
+        """Leave a conversation in the slot, and exit while its erasure is blocked."""
+        async with asyncio.timeout(30):
+            router = connect_generator(generator)
+            await run_turn(router, server, b"a" * 300, b"a")
+            server.blocked_paths, runner._signal_count = {"/completion"}, 1
+            generator.cache.remove_entries(list(generator.cache.entries))
+            await wait_until(lambda: server.last_blocked_path)
+            asyncio.get_running_loop().call_later(0.3, server.blocked_paths.clear)
+
+    runner = WorkerRunner(
+        create_back_end(client, tmp_path),
+        SimpleNamespace(credential=""),
+        ssl_context=None,
+        router_urls=["ws://a"],
+        uses_discovery=False,
+        notice_seconds=0,
+        pause_requests=SimpleNamespace(is_paused=False),
+        print_event=print,
+    )
+    monkeypatch.setattr(runner, "_run_agent", run_agent)
+    await runner._run_back_end()
+    assert not any(ord("a") in cache for cache in server.caches.values())

@@ -135,3 +135,12 @@ async def test_routers_can_load_the_printed_entry(server, reasoning, writes_spec
     vocabulary = read_model_vocabulary(model)
     tokens = [get_token_bytes(vocabulary, token_id) for token_id in range(vocabulary.token_count)]
     assert tokens == [*(bytes([byte]) for byte in range(256)), b"", b"</think>" if reasoning else b""]
+
+
+async def test_build_that_lists_no_stop_tokens_is_refused(server, client, tmp_path, monkeypatch):
+    server.stop_biases = []
+    with pytest.raises(LlamaServerError, match="lists no stop tokens"):
+        await create_back_end(client, tmp_path).create_generator()
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    options = ("--llama-server", client.url, "--model", "model", "--trust-llama-server")
+    assert "lists no stop tokens" in (await run_command("fingerprint", *options, cwd=tmp_path, expected_code=1)).stderr

@@ -1,0 +1,39 @@
+# Probing every llama-server
+
+## Problem
+
+Release 0.6.0 admitted a server by inspection or by [the probe](llama-probe.md). Inspection knows only the differences that we had thought of, and a test found three more:
+a build without stop tokens, LongRoPE, and speculation on recurrent layers. We had rejected probing every server because an unmeasured GPU could be locked out.
+
+## Rule
+
+Every worker first declares the fingerprint `unverified`, gets the entry from the refusal, and runs the probe. That needs no change of the protocol. The auditor probes its library, with the context in which it scores.
+Exact checks remain, because they name the cause and see small changes. A configuration that the worker can avoid, such as speculation, is avoided instead of refused.
+
+## Tolerance
+
+Granite 4.0 350M in float16, build 9222, two threads of a shared CPU, one run each. "Own" is the distance between two runs of the same server with different batches.
+
+| Variant | From the reference | Own |
+|---|---|---|
+| No flash attention | 0.007 | 0.004 |
+| `bf16` cache | 0.029 | 0.036 |
+| `q8_0` cache | 0.050 | 0.071 |
+| `q4_0` cache | 0.795 | 0.823 |
+| `--rope-freq-scale 0.95` | 0.130 | 0.005 |
+
+The correct `q8_0` cache exceeded the tolerance of 0.05. Rounding shows in a server's own distance, and a changed model does not. So the tolerance rises to twice that distance, up to the 0.15 of quantized weights.
+The limit matters: `q4_0` would otherwise excuse itself. The second run happens only if the first lies between the two values. `fingerprint` does the same for the reference.
+An inspected server gets 0.15 at once, because its options are known to be equal.
+
+| Option | Why not |
+|---|---|
+| 0.15 for every server | It would admit the changed RoPE scale above on a hidden server. |
+| A tolerance by cache type | A hidden server does not report it. |
+| Comparing calls of four tokens with single ones, to find faults of speculation | Not built. Rounding changes a greedy token too often for a verdict. |
+
+We expected the tests' model of two layers to show the effect too. Its own distance with `q8_0` is far below its distance of 0.003 from the reference, so the test of this rule uses scripted scores.
+
+## Cost
+
+The probe took 18.6 s on that model and machine, whose build uses only SSE3. A worker pays it at each start of its server, which includes each resume of a worker that runs its own. No GPU was measured.
