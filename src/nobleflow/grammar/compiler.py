@@ -6,10 +6,12 @@ from functools import lru_cache
 from random import Random
 from typing import Any
 
-from nobleflow.grammar.keywords import find_inexact_keywords, list_subschemas, remove_unsupported_keywords
+from nobleflow.grammar.keywords import find_inexact_keywords, remove_keyword, remove_unsupported_keywords
 from nobleflow.grammar.matcher import create_matcher, describe_error, list_allowed_bytes
 from nobleflow.grammar.messages import Compilation, CompileGrammar, SchemaSource
-from nobleflow.protocol.grammars import CallableTool, CallOptions, build_grammar, build_value_grammar
+from nobleflow.grammar.rewriting import rewrite_schema
+from nobleflow.grammar.subschemas import list_subschemas
+from nobleflow.protocol.grammars import OPTIONS_KEYWORD, CallableTool, CallOptions, build_grammar, build_value_grammar
 
 MAX_SCHEMA_DEPTH = 64
 """Of JSON objects and arrays, so a nested property counts twice."""
@@ -67,18 +69,19 @@ def _load_schema(source: SchemaSource) -> dict[str, Any]:
     if source.tool_name and schema.setdefault("type", "object") != "object":
         raise _SchemaError(source, "its type must be object")
     _check_structure(source, schema)
+    schema.pop(OPTIONS_KEYWORD, None)
     for node in list_subschemas(schema):
         for keyword, cause in find_inexact_keywords(node).items():
             if source.is_strict:
                 raise _SchemaError(source, cause)
-            del node[keyword]
-    if (error_text := _try_schema(source, schema)) and not source.is_strict:
+            remove_keyword(node, keyword)
+    if (error_text := _try_schema(source, rewritten_schema := rewrite_schema(schema))) and not source.is_strict:
         for node in list_subschemas(schema):
             remove_unsupported_keywords(node)
-        error_text = _try_schema(source, schema)
-    if error_text:
-        raise _SchemaError(source, error_text)
-    return schema
+        error_text = _try_schema(source, rewritten_schema := rewrite_schema(schema))
+    if error_text:  # The original's error quotes the patterns as the client wrote them.
+        raise _SchemaError(source, _try_schema(source, schema) or error_text)
+    return rewritten_schema
 
 
 def _check_structure(source: SchemaSource, schema: dict[str, Any]) -> None:

@@ -4,34 +4,21 @@ from collections.abc import Iterator
 from typing import Any
 
 from nobleflow.grammar.matcher import create_matcher
+from nobleflow.grammar.patterns import has_ambiguous_syntax, narrow_pattern, widen_pattern
+from nobleflow.grammar.rewriting import is_parsed_exactly, rewrite_schema
+from nobleflow.grammar.subschemas import Node
 from nobleflow.protocol.grammars import build_value_grammar
-
-Node = dict[str, Any]
 
 _MAX_EXACT_NUMBER = 1 << 53
 """llguidance converts every number to a double."""
+_AMBIGUOUS_SYNTAX = "has the flag x, or a character class that is empty or has an unescaped [, &&, -- or ~~"
 _BOUNDS = ("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf")
-_SCHEMA_MAPS = ("properties", "patternProperties", "dependentSchemas", "$defs", "definitions")
-_VALUE_KEYWORDS = ("const", "enum", "default", "examples")
 _KEYWORD_GROUPS = {
-    "string": ("pattern", "format", "minLength", "maxLength"),
+    "string": ("maxLength", "minLength", "format", "pattern"),
     "number": _BOUNDS,
-    "object": ("minProperties", "maxProperties", "patternProperties"),
+    "object": ("patternProperties", "maxProperties", "minProperties"),
 }
-
-
-def list_subschemas(value: Any) -> Iterator[Node]:
-    """The objects under an unknown keyword count too, because a `$ref` may point at them."""
-    if isinstance(value, list):
-        for item in value:
-            yield from list_subschemas(item)
-    elif isinstance(value, dict):
-        yield value
-        for keyword, child in list(value.items()):
-            if keyword in _SCHEMA_MAPS and isinstance(child, dict):
-                yield from list_subschemas(list(child.values()))
-            elif keyword not in _VALUE_KEYWORDS:
-                yield from list_subschemas(child)
+"""Of two keywords that fail only together, the later one is removed."""
 
 
 def find_inexact_keywords(node: Node) -> dict[str, str]:
@@ -39,35 +26,60 @@ def find_inexact_keywords(node: Node) -> dict[str, str]:
     causes = {
         keyword: f"{keyword} has a number whose magnitude exceeds 2^53"
         for keyword in ("const", "enum", *_BOUNDS)
-        if _has_large_number(node.get(keyword))
+        if any(abs(number) > _MAX_EXACT_NUMBER for number in _list_numbers(node.get(keyword)))
     }
+    for keyword in ("const", "enum"):
+        if not all(map(is_parsed_exactly, _list_numbers(node.get(keyword)))):
+            causes.setdefault(keyword, f"{keyword} has a number with over 15 significant digits or 22 decimal places")
     count, required = node.get("minProperties"), node.get("required")
     required_count = len(set(map(str, required))) if isinstance(required, list) else 0
     if isinstance(count, int | float) and count > required_count + 1:  # A repeated key would count twice.
         causes["minProperties"] = "minProperties exceeds the number of required properties by more than 1"
+    if isinstance(pattern := node.get("pattern"), str) and has_ambiguous_syntax(pattern):
+        causes["pattern"] = f"pattern {_AMBIGUOUS_SYNTAX}"
+    if isinstance(patterns := node.get("patternProperties"), dict):
+        if any(map(has_ambiguous_syntax, patterns)):
+            causes["patternProperties"] = f"a key of patternProperties {_AMBIGUOUS_SYNTAX}"
+        elif node.get("additionalProperties", True) not in (True, False, {}) and any(
+            narrow_pattern(pattern) != widen_pattern(pattern) for pattern in patterns
+        ):
+            causes["patternProperties"] = (
+                r"beside a schema in additionalProperties, patternProperties must not use ., \d, \s, \w, "
+                "or a character class with a negation or an escape"
+            )
     return causes
 
 
+def remove_keyword(node: Node, keyword: str) -> None:
+    del node[keyword]
+    if keyword == "patternProperties":  # additionalProperties would then apply to the keys of the patterns.
+        node.pop("additionalProperties", None)
+
+
 def remove_unsupported_keywords(node: Node) -> None:
-    """Remove each group of keywords that does not compile by itself."""
+    """Remove each keyword that does not compile together with the earlier ones of its group."""
     for type_name, keywords in _KEYWORD_GROUPS.items():
-        if not (group := {keyword: node[keyword] for keyword in keywords if keyword in node}):
+        if not (present_keywords := [keyword for keyword in keywords if keyword in node]):
             continue
+        group: Node = {"type": type_name}
         if type_name == "object":
-            group |= {keyword: _remove_subschemas(node.get(keyword)) for keyword in ("properties", "patternProperties")}
-            group["required"] = node.get("required", [])
-        if create_matcher(build_value_grammar({"type": type_name, **group}, is_strict=False)).is_error():
-            if type_name == "object" and "patternProperties" in node:  # It would exclude the keys of the patterns.
-                node.pop("additionalProperties", None)
-            for keyword in keywords:
-                node.pop(keyword, None)
+            group |= {"properties": _remove_subschemas(node.get("properties")), "required": node.get("required", [])}
+        for keyword in present_keywords:
+            value = _remove_subschemas(node[keyword]) if keyword == "patternProperties" else node[keyword]
+            grammar = build_value_grammar(rewrite_schema(group | {keyword: value}), is_strict=False)
+            if create_matcher(grammar).is_error():
+                remove_keyword(node, keyword)
+            else:
+                group[keyword] = value
 
 
 def _remove_subschemas(schemas: Any) -> Node:
     return {name: {} for name in schemas} if isinstance(schemas, dict) else {}
 
 
-def _has_large_number(value: Any) -> bool:
+def _list_numbers(value: Any) -> Iterator[float]:
     if isinstance(value, dict | list):
-        return any(map(_has_large_number, value.values() if isinstance(value, dict) else value))
-    return isinstance(value, int | float) and abs(value) > _MAX_EXACT_NUMBER
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _list_numbers(item)
+    elif isinstance(value, int | float):
+        yield value

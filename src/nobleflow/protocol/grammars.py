@@ -16,6 +16,8 @@ Schema = Mapping[str, Any]
 
 CONTROL_TOKEN_PATTERN = re.compile(r"<\[(\d+)\]>")
 """It matches only a tool format's trigger, because all other text is escaped."""
+OPTIONS_KEYWORD = "x-guidance"
+"""llguidance's options in a schema's root. The compiler removes a client's."""
 
 _HEADER = '%llguidance {"no_forcing": true}'
 """Without forcing, a mask depends only on the vocabulary's bytes, and needs no tokenizer."""
@@ -137,7 +139,8 @@ def _quote(text: str) -> str:
 
 
 def _format_schema(schema: Schema, options: Mapping[str, object]) -> str:
-    text = json.dumps({**schema, "x-guidance": {**_JSON_OPTIONS, **options}}, separators=(",", ":"))
+    options = {**_JSON_OPTIONS, **schema.get(OPTIONS_KEYWORD, {}), **options}
+    text = json.dumps({**schema, OPTIONS_KEYWORD: options}, separators=(",", ":"))
     return f"%json {_escape_control_tokens(text)}"
 
 

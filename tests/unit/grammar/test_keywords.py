@@ -39,6 +39,9 @@ def is_allowed(grammar, **arguments):
         ({"type": "string", "pattern": r"^(a)\1$"}, "backreferences", "aa"),
         ({"type": "string", "pattern": r"^[^[\]]{2}$"}, "character class", "aa"),
         ({"patternProperties": {"^(?!x)": {}}, "additionalProperties": False}, "look-around", {"a": 1}),
+        ({"type": "string", "pattern": "^[[:alpha:]]$"}, "character class", "1"),
+        ({"enum": [1 - 2**-53]}, "significant digits", 1),
+        ({"patternProperties": {r"^\d$": {}}, "additionalProperties": {"type": "null"}}, "beside a schema", {"1": 1}),
     ],
 )
 def test_strict_tool_is_refused_and_another_loses_only_that_keyword(schema, cause, value):
@@ -51,3 +54,18 @@ def test_strict_tool_is_refused_and_another_loses_only_that_keyword(schema, caus
 def test_largest_exact_integer_is_enforced():
     grammar = compile_tool({"enum": [(1 << 53) - 1], "default": LARGE_ID}, is_strict=True).grammar
     assert [is_allowed(grammar, a=(1 << 53) - difference, enum=0) for difference in (0, 1, 2)] == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid_value", "invalid_value"),
+    [
+        ({"pattern": "^(?!admin).*$", "maxLength": 8}, "admin", "a" * 9),
+        ({"pattern": "^(?!admin).*$", "minLength": 2}, "admin", "a"),
+        ({"pattern": r"^(?!127\.).*$", "format": "ipv4"}, "127.0.0.1", "text"),
+        ({"patternProperties": {"^(?!x)": {}}, "maxProperties": 1}, {"a": 1}, {"a": 1, "b": 1}),
+        ({"type": "number", "multipleOf": 1e-30, "maximum": 5}, 5, 6),
+    ],
+)
+def test_lenient_tool_keeps_the_keywords_beside_an_unsupported_one(schema, valid_value, invalid_value):
+    grammar = compile_tool(schema, is_strict=False).grammar
+    assert [is_allowed(grammar, a=value, enum=0) for value in (valid_value, invalid_value)] == [True, False]

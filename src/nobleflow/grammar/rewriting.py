@@ -1,0 +1,134 @@
+"""Rewrites a schema, so that llguidance allows only values that fit the original. See journal/exact-schemas.md."""
+
+import json
+import re
+from decimal import Decimal
+
+from nobleflow.grammar.patterns import narrow_pattern, widen_pattern
+from nobleflow.grammar.subschemas import Node, list_subschemas
+from nobleflow.protocol.grammars import OPTIONS_KEYWORD
+
+_ANNOTATIONS = ("title", "description", "$comment")
+_LEAP_YEAR = "(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)"
+_YEAR = "(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])"
+_MONTH_AND_DAY = "(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1[0-9]|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)|(?:0[13578]|1[02])-31)"
+_DATE = f"(?:{_YEAR}-{_MONTH_AND_DAY}|{_LEAP_YEAR}-02-29)"
+_HOUR_AND_MINUTE = "(?:[01][0-9]|2[0-3]):[0-5][0-9]"
+_TIME = rf"{_HOUR_AND_MINUTE}:[0-5][0-9](?:\.[0-9]+)?(?:Z|[+-]{_HOUR_AND_MINUTE})"
+_FORMAT_PATTERNS = {"date": f"^{_DATE}$", "time": f"^{_TIME}$", "date-time": f"^{_DATE}T{_TIME}$"}
+"""llguidance's own allow the year 0, February 29 of every year, and second 60 of every minute."""
+_MAX_HOSTNAME_LENGTH = 253
+_MAX_EXACT_EXPONENT = 22
+_MIN_MAGNITUDE = 1e-40
+"""Replaces an exclusive bound of 0. llguidance nests one group for each decimal digit of a bound."""
+_UNESCAPED_KEY_PATTERN = r"^[^\x00-\x1F\x7F]*$"
+"""llguidance has one spelling for each key that matches it."""
+_SHORT_ESCAPES = 'nrbtf\\"'
+
+
+def rewrite_schema(schema: Node) -> Node:
+    """Return a copy. A malformed keyword stays as it is, so that llguidance reports it."""
+    copy: Node = json.loads(json.dumps(schema))
+    nodes = list(list_subschemas(copy))
+    for node in nodes:
+        for keyword in _ANNOTATIONS:  # Requests that differ only in these then share a compiled grammar.
+            if isinstance(node.get(keyword), str):
+                del node[keyword]
+        if not isinstance(node.get("items"), list):  # llguidance would ignore prefixItems beside it.
+            node.pop("additionalItems", None)
+        _rewrite_patterns(node)
+        _rewrite_format(node)
+        _rewrite_bounds(node)
+    _forbid_escaped_keys(copy, nodes)
+    return copy
+
+
+def _rewrite_patterns(node: Node) -> None:
+    if isinstance(pattern := node.get("pattern"), str):
+        node["pattern"] = narrow_pattern(pattern)
+    if isinstance(patterns := node.get("patternProperties"), dict):
+        # In an open object, a key that matches no pattern may have any value.
+        rewrite_pattern = narrow_pattern if node.get("additionalProperties") is False else widen_pattern
+        rewritten_patterns: Node = {}
+        for pattern, child in patterns.items():
+            key = rewrite_pattern(pattern)
+            rewritten_patterns[key] = (
+                {"allOf": [rewritten_patterns[key], child]} if key in rewritten_patterns else child
+            )
+        node["patternProperties"] = rewritten_patterns
+
+
+def _rewrite_format(node: Node) -> None:
+    name = node.get("format")
+    if name == "hostname":
+        _add_keyword(node, "maxLength", _MAX_HOSTNAME_LENGTH)
+    elif isinstance(name, str) and name in _FORMAT_PATTERNS:
+        del node["format"]
+        _add_keyword(node, "pattern", _FORMAT_PATTERNS[name])
+
+
+def _rewrite_bounds(node: Node) -> None:
+    """A decimal with enough digits is inside an exclusive bound, but equals it as a double."""
+    has_limited_digits = node.get("type") == "integer" or "multipleOf" in node
+    for keyword, exclusive_keyword, sign in (("minimum", "exclusiveMinimum", 1), ("maximum", "exclusiveMaximum", -1)):
+        if not is_parsed_exactly(bound := node.get(keyword)):
+            node[keyword] = _tighten_bound(node[keyword], sign)
+        if node.get(exclusive_keyword) is not True:  # In draft 4, it modifies the other keyword.
+            bound = node.get(exclusive_keyword)
+        if isinstance(bound, bool) or not isinstance(bound, int | float):
+            continue
+        if not (has_limited_digits and is_parsed_exactly(bound)):
+            _add_keyword(node, keyword, _tighten_bound(bound, sign))
+
+
+def is_parsed_exactly(value: object) -> bool:
+    """llguidance's JSON parser divides the significand by a power of ten, so both must be doubles."""
+    if not isinstance(value, float):
+        return True
+    _, digits, exponent = Decimal(repr(value)).as_tuple()
+    significand = int("".join(map(str, digits)) or 0)
+    return float(significand) == significand and isinstance(exponent, int) and abs(exponent) <= _MAX_EXACT_EXPONENT
+
+
+def _tighten_bound(bound: float, sign: int) -> float:
+    """Move `bound` in the direction of `sign`, by more than the parser's error."""
+    if not bound:
+        return sign * _MIN_MAGNITUDE
+    return float(f"{bound + sign * abs(bound) * 1e-14:.15g}")
+
+
+def _add_keyword(node: Node, keyword: str, value: object) -> None:
+    """An existing value of `keyword` stays in force too."""
+    if keyword not in node:
+        node[keyword] = value
+    elif isinstance(conjuncts := node.setdefault("allOf", []), list):
+        conjuncts.append({keyword: value})
+
+
+def _forbid_escaped_keys(root: Node, nodes: list[Node]) -> None:
+    r"""llguidance takes a declared key for an additional one if it has an escape, as in `\u0061mount`.
+
+    A pattern for the additional keys prevents that, but cannot be combined with other patterns or with a schema in
+    additionalProperties. Such a schema gets no `\u` at all, which also excludes most control characters from values.
+    """
+    objects = [node for node in nodes if _list_declared_keys(node)]
+    open_objects = [node for node in objects if node.get("additionalProperties") is not False]
+    if not open_objects:
+        return
+    if (
+        any(node.get("patternProperties") for node in nodes)
+        or any(node.get("additionalProperties", True) not in (True, {}) for node in open_objects)
+        or any(re.search(r"[\x00-\x1f\x7f]", str(key)) for node in objects for key in _list_declared_keys(node))
+    ):
+        root[OPTIONS_KEYWORD] = {"json_allowed_escapes": _SHORT_ESCAPES}
+        return
+    for node in open_objects:
+        # llguidance combines the two keywords only if no applicator, such as allOf, is between them.
+        node.pop("patternProperties", None)
+        node.pop("additionalProperties", None)
+        node |= {"patternProperties": {_UNESCAPED_KEY_PATTERN: True}, "additionalProperties": False}
+
+
+def _list_declared_keys(node: Node) -> list[object]:
+    values = (node.get(keyword) for keyword in ("properties", "required", "patternProperties"))
+    return [key for value in values if isinstance(value, dict | list) for key in value]
