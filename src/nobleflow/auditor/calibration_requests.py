@@ -69,6 +69,7 @@ def draw_request(model: ModelConfig, prompts: Sequence[str], max_tokens: int, ra
         seed=random.randrange(RANDOM_SEED),
         grammar=grammar,
         is_auditable=True,
+        allows_literal_prompt=True,
         **random.choice(_SAMPLING_PARAMETERS),
     )
     handoff_offsets = [random.randrange(1, max_tokens // 3)] if random.random() < _HANDOFF_RATIO else []

@@ -10,7 +10,7 @@ import shutil
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, closing
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,11 +29,11 @@ from nobleflow.worker.grammar import TokenMask
 from nobleflow.worker.grammar_process import BackgroundMatcher, MatcherPool
 from nobleflow.worker.interface import WorkerError
 from nobleflow.worker.llama_candidates import CandidateSampler
-from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, PromptTooLongError
+from nobleflow.worker.llama_client import LlamaRequestError, PromptTooLongError
 from nobleflow.worker.llama_draw import Settings
 from nobleflow.worker.llama_formats import detect_formats
 from nobleflow.worker.llama_launch import create_server_directory, run_llama_server
-from nobleflow.worker.llama_model import LoadedModel, examine_model, hash_tool_prompts
+from nobleflow.worker.llama_model import LoadedModel, examine_model, find_prompt_difference, hash_tool_prompts
 from nobleflow.worker.llama_probe import (
     QUANTIZED_TOLERANCE,
     Candidates,
@@ -41,6 +41,7 @@ from nobleflow.worker.llama_probe import (
     describe_difference,
     tokenize_probe_text,
 )
+from nobleflow.worker.llama_prompts import PromptBuilder, create_prompt_builder
 from nobleflow.worker.llama_sampling import apply_request, build_draw_key, build_greedy_settings, is_seeded
 from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.llama_weights import WeightsVerifier
@@ -58,7 +59,7 @@ class LlamaScorer:
         self,
         model: ModelConfig,
         loaded_model: LoadedModel,
-        client: LlamaClient,
+        prompt_builder: PromptBuilder,
         tokens: list[bytes],
         stop_token_ids: list[int],
         matcher_pool: MatcherPool,
@@ -68,7 +69,7 @@ class LlamaScorer:
         self._context_tokens = _get_worker_context_tokens(model)
         self._prompt_limit = min(self._context_tokens, model.context_tokens)
         self._chat_template = loaded_model.properties.chat_template
-        self._client = client
+        self._prompt_builder = prompt_builder
         self._vocabulary_size = len(tokens)
         self._default_options = loaded_model.default_options
         self._sampler = CandidateSampler(tokens, stop_token_ids)
@@ -77,11 +78,30 @@ class LlamaScorer:
         self._executor = executor
 
     async def is_prompt_valid(self, request: GenerationRequest) -> bool:
-        try:
-            token_ids = await self._client.tokenize_prompt(request, self._context_tokens)
-        except (PromptTooLongError, LlamaRequestError):
-            return False
-        return 0 < len(token_ids) < self._prompt_limit and max(token_ids) < self._vocabulary_size
+        return all(await self._list_prompts(request, 0))
+
+    async def _list_prompts(self, request: GenerationRequest, created_at: int) -> list[list[int]]:
+        """Return each prompt that an honest worker may build, and an empty one if it may refuse the request.
+
+        Workers of release 0.6.0 build no literal prompts. No worker says which one it has built, so none can lie.
+        """
+        prompts = [request.prompt_token_ids] if request.prompt_token_ids else []
+        texts: list[str] = []
+        for is_literal in () if prompts else {False, request.has_literal_prompt}:
+            try:
+                text = await self._prompt_builder.render_prompt(request, self._context_tokens, is_literal=is_literal)
+                texts += list_dated_prompts(text, self._chat_template, created_at)
+            except (PromptTooLongError, LlamaRequestError):
+                prompts.append([])
+        for text in dict.fromkeys(texts):
+            try:
+                prompts.append(await self._prompt_builder.tokenize_prompt(text, self._context_tokens))
+            except (PromptTooLongError, LlamaRequestError):
+                prompts.append([])
+        return [
+            ids if len(ids) < self._prompt_limit and max(ids, default=0) < self._vocabulary_size else []
+            for ids in prompts
+        ]
 
     async def score_answer(self, answer: AuditedAnswer) -> list[float]:
         request = answer.request
@@ -94,20 +114,18 @@ class LlamaScorer:
             raise UnscorableAnswerError(f"the request has samplers={settings['samplers']}")
         if settings["repeat_penalty"] < MIN_REPETITION_PENALTY:
             raise UnscorableAnswerError(f"the request's repetition_penalty is below {MIN_REPETITION_PENALTY}")
-        if not await self.is_prompt_valid(request):
+        if not (prompts := list(filter(None, await self._list_prompts(request, answer.created_at)))):
             raise UnscorableAnswerError("the request's prompt is invalid")
-        if request.prompt_token_ids:
-            prompts = [request.prompt_token_ids]
-        else:
-            prompt = await self._client.apply_template(request.messages or [], request.tools)
-            texts = list_dated_prompts(prompt, self._chat_template, answer.created_at)
-            prompts = [await self._client.tokenize(text) for text in texts]
         rows = [await self._score_tokens(prompt_token_ids, answer, settings) for prompt_token_ids in prompts]
-        return [min(margins) for margins in zip(*rows, strict=True)]
+        margins = [min(margins) for margins in zip_longest(*rows, fillvalue=math.inf)]
+        # What follows an invalid token has no logits, and may be another worker's.
+        margin_count = len(answer.token_ids) + answer.has_stop_token
+        return [*margins, math.inf, *[0.0] * margin_count][:margin_count]
 
     async def _score_tokens(
         self, prompt_token_ids: list[int], answer: AuditedAnswer, settings: Settings
     ) -> list[float]:
+        """The margins end before the first token that is invalid or exceeds the context."""
         prompt_count, margin_count = len(prompt_token_ids), len(answer.token_ids) + answer.has_stop_token
         valid_count = next(
             (offset for offset, token_id in enumerate(answer.token_ids) if not self._is_answer_token(token_id)),
@@ -141,8 +159,7 @@ class LlamaScorer:
             if matcher:
                 matcher.release_process()
             await asyncio.shield(self._run_blocking(self._context.erase_tokens))
-        # What follows an invalid token has no logits, and may be another worker's.
-        return [*margins, math.inf, *[0.0] * (margin_count - scored_count - 1)][:margin_count]
+        return margins
 
     def _is_answer_token(self, token_id: int) -> bool:
         return token_id < self._vocabulary_size and token_id not in self._sampler.stop_token_ids
@@ -181,7 +198,13 @@ async def open_llama_scorer(
             loaded_model = await examine_model(client, model_file, verifier)
             formats = await detect_formats(client, loaded_model.properties, is_reference=False)
             _verify_model(model, loaded_model, await hash_tool_prompts(client, loaded_model.properties, formats))
+            parts, properties = model.fingerprint_parts, loaded_model.properties
+            if parts and (
+                cause := await find_prompt_difference(client, properties, parts, serves_tools=bool(model.tool_format))
+            ):
+                raise WorkerError(cause)
             tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
+            prompt_builder = await create_prompt_builder(client, control_token_ids)
             stop_token_ids = await client.list_stop_tokens(build_greedy_settings([]))
         except WorkerError as error:
             raise ConfigError(f"cannot audit model={model.name!r} with {model_file=!s}: {error}") from error
@@ -191,12 +214,12 @@ async def open_llama_scorer(
         arguments = Path(program_path), model_file, _get_worker_context_tokens(model), thread_count
         context = await asyncio.wrap_future(executor.submit(LlamaContext, *arguments))
         resources.push_async_callback(lambda: asyncio.wrap_future(executor.submit(context.close)))
-        if probe := model.fingerprint_parts.probe if model.fingerprint_parts else None:
+        if probe := parts.probe if parts else None:
             token_ids = await tokenize_probe_text(client, {position for position, _, _ in probe.scores})
             distance = await asyncio.wrap_future(executor.submit(_measure_distance, context, token_ids, probe))
             if difference := describe_difference(probe, stop_token_ids, distance, QUANTIZED_TOLERANCE):
                 raise ConfigError(f"cannot audit model={model.name!r} with {program=}: {difference}")
-        yield LlamaScorer(model, loaded_model, client, tokens, stop_token_ids, matcher_pool, context, executor)
+        yield LlamaScorer(model, loaded_model, prompt_builder, tokens, stop_token_ids, matcher_pool, context, executor)
 
 
 def _measure_distance(context: LlamaContext, token_ids: list[int], probe: ModelProbe) -> float:

@@ -233,7 +233,13 @@ def print_fingerprint(
     """Export this llama-server's vocabulary, and print the entry of the routers' `models` setting that admits it."""
     from nobleflow.worker.llama_client import LlamaClient
     from nobleflow.worker.llama_formats import detect_formats
-    from nobleflow.worker.llama_model import examine_model, export_source, export_vocabulary, hash_tool_prompts
+    from nobleflow.worker.llama_model import (
+        examine_model,
+        export_source,
+        export_vocabulary,
+        hash_edge_prompts,
+        hash_tool_prompts,
+    )
     from nobleflow.worker.llama_probe import export_probe
     from nobleflow.worker.llama_sampling import export_sampling_defaults
     from nobleflow.worker.llama_weights import INSPECTION_ADVICE, WeightsVerifier
@@ -250,6 +256,7 @@ def print_fingerprint(
             fingerprint = identity.compute_fingerprint(properties.context_tokens)
             formats = await detect_formats(client, properties, is_reference=True)
             tool_prompts = await hash_tool_prompts(client, properties, formats)
+            edge_prompts = await hash_edge_prompts(client, properties)
             vocabulary = await export_vocabulary(client, fingerprint, formats)
             probe = await export_probe(client, loaded_model.adapters, properties.context_tokens)
         path = (vocabulary_file or Path(f"{fingerprint}.vocabulary.json")).absolute()
@@ -264,7 +271,9 @@ def print_fingerprint(
             properties.context_tokens,
             vocabulary_file=str(path),
             reasoning=formats.reasoning,
-            fingerprint_parts=msgspec.structs.replace(parts, probe=probe, tool_prompts=tool_prompts),
+            fingerprint_parts=msgspec.structs.replace(
+                parts, probe=probe, tool_prompts=tool_prompts, edge_prompts=edge_prompts
+            ),
             sampling=sampling,
             tool_format=formats.tool_format,
             source=source,

@@ -27,6 +27,8 @@ CAPABILITIES_CLUSTER_VERSION = 2
 """An earlier leader would give the stream to any worker."""
 AUDITABLE: Final = "auditable"
 """What a worker declares if it obeys `is_auditable`. The pool of a model with audits admits no other worker."""
+LITERAL_PROMPTS_CLUSTER_VERSION = 3
+"""An earlier auditor would convict a worker for a literal prompt."""
 
 MAX_TOKEN_ID = (1 << 31) - 1
 TokenId = Annotated[int, Meta(ge=0, le=MAX_TOKEN_ID)]
@@ -63,6 +65,13 @@ class GenerationRequest(Struct, omit_defaults=True):
     """For the chat template: the `tools` of a chat completion, as JSON text."""
     is_auditable: bool = False
     """The model has audits, so `seed` is set, and each token must be the one that an auditor derives from it."""
+    allows_literal_prompt: bool = False
+    """With `is_auditable`: every auditor accepts a literal prompt, as from LITERAL_PROMPTS_CLUSTER_VERSION on."""
+
+    @property
+    def has_literal_prompt(self) -> bool:
+        """Whether a worker keeps the messages' control tokens as text, and their numbers exact."""
+        return self.allows_literal_prompt or not self.is_auditable
 
     def count_tool_bytes(self) -> int:
         """Count what a chat template renders beside the messages' content."""
@@ -99,9 +108,11 @@ class FingerprintParts(Struct, frozen=True):
     model_options: tuple[str, ...] = ()
     """The options of llama-server that change the model's output, with a hash in place of each path."""
     probe: ModelProbe | None = None
-    """It is not part of the fingerprint. A worker uses it if it cannot inspect its server."""
+    """It is not part of the fingerprint. Workers and auditors compare their servers with it."""
     tool_prompts: str = ""
     """A hash of prompts with tools. A worker that declares another one serves the pool without GRAMMAR."""
+    edge_prompts: tuple[str, ...] = ()
+    """Hashes of prompts that builds of llama.cpp may render differently. A worker with another one exits."""
 
 
 class ModelConfig(Struct, frozen=True, forbid_unknown_fields=True):

@@ -21,6 +21,7 @@ from nobleflow.worker.job import Job
 from nobleflow.worker.llama_candidates import CandidateSampler
 from nobleflow.worker.llama_client import END_OF_ANSWER, Completion, LlamaClient, LlamaRequestError, PromptTooLongError
 from nobleflow.worker.llama_job import SlotJob
+from nobleflow.worker.llama_prompts import PromptBuilder
 from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key, draws_plain_tokens
 from nobleflow.worker.llama_slots import SlotTable
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, PREDICTION_MARGIN, SHORT_CHUNK_SECONDS, Step, StepPredictor
@@ -33,6 +34,7 @@ class LlamaGenerator:
     def __init__(
         self,
         client: LlamaClient,
+        prompt_builder: PromptBuilder,
         slots: SlotTable,
         sampler: ServerSampler,
         candidate_sampler: CandidateSampler,
@@ -50,6 +52,7 @@ class LlamaGenerator:
         self.step_end_time = 0.0
         self.cache: ContextCache | None = slots.cache
         self._client = client
+        self._prompt_builder = prompt_builder
         self._sampler = sampler
         self._candidate_sampler = candidate_sampler
         self._matcher_pool = matcher_pool
@@ -200,7 +203,7 @@ class LlamaGenerator:
         if job.has_long_request:
             self._harm_deadlines[job] = deadline
         try:
-            token_ids = await self._client.tokenize_prompt(job.request, self._context_tokens)
+            token_ids = await self._prompt_builder.build_prompt(job.request, self._context_tokens)
         except (PromptTooLongError, LlamaRequestError):
             self._finish_tokenization(job)
             raise

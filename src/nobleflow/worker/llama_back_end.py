@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from nobleflow.protocol.generation import ModelProbe
+from nobleflow.protocol.generation import ModelProbe, encode_tool_prompts
 from nobleflow.protocol.worker import MAX_SLOTS, ServedModel
 from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama import LlamaGenerator
@@ -16,7 +16,7 @@ from nobleflow.worker.llama_client import (
     LlamaUnavailableError,
     SharedContextError,
 )
-from nobleflow.worker.llama_model import examine_model
+from nobleflow.worker.llama_model import examine_model, find_prompt_difference
 from nobleflow.worker.llama_probe import find_probe_difference
 from nobleflow.worker.llama_startup import create_llama_generator
 from nobleflow.worker.llama_weights import INSPECTION_ADVICE, TRUST_ADVICE, WeightsVerifier
@@ -147,6 +147,11 @@ class LlamaBackEnd:
     async def _verify_server(self, model: ServedModel) -> None:
         """Inspection or the volunteer's word can replace a missing probe, but cannot overrule a failed one."""
         uncertainty = self._loaded_model.uncertainty
+        if parts := model.fingerprint_parts:
+            # With other `tool_prompts`, the routers send this worker no tools.
+            serves_tools = encode_tool_prompts(parts.tool_prompts) in self._generator.profile.capabilities
+            if cause := await find_prompt_difference(self._client, self._properties, parts, serves_tools=serves_tools):
+                raise ModelMismatchError(cause)
         if probe := _get_probe(model):
             self._print_event(Probing(uncertainty or "its build and its hardware may differ"))
             adapters = self._loaded_model.adapters

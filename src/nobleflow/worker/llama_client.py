@@ -8,14 +8,11 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.generation import ChatMessage
 from nobleflow.protocol.tools import FunctionCall, ToolCall
 from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 
 TESTED_BUILD = 9222
-_PIECE_LENGTH = 8192
-_MAX_TOKENS_PER_CUT = 32
-"""The most tokens that a cut through a word or a special token adds."""
 _MAX_JSON_DEPTH = 200
 """The server's template engine is recursive, and a deeper value could overflow its stack."""
 _KEEPALIVE_SECONDS = 1.0
@@ -265,33 +262,26 @@ class LlamaClient:
         body = {"prompt": "a", "n_predict": 1, "chat_parser": _EMPTY_CHAT_PARSER}
         return (await self._send_request("/completion", body, _Settings)).generation_settings
 
-    async def tokenize_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
-        """A call cannot be cancelled, and its time can grow quadratically. So a long prompt is first counted in pieces.
-
-        Raise PromptTooLongError as soon as they fill `context_tokens`.
-        """
-        if request.prompt_token_ids:
-            return request.prompt_token_ids
-        prompt, min_token_count = await self.apply_template(request.messages or [], request.tools), 0
-        if len(prompt) > _PIECE_LENGTH and len(prompt.encode()) >= context_tokens:
-            for start in range(0, len(prompt), _PIECE_LENGTH):
-                min_token_count += len(await self.tokenize(prompt[start : start + _PIECE_LENGTH])) - _MAX_TOKENS_PER_CUT
-                if min_token_count >= context_tokens:
-                    raise PromptTooLongError(min_token_count)
-        return await self.tokenize(prompt)
-
-    async def apply_template(self, messages: list[ChatMessage], tools: str | None = None) -> str:
-        body: dict[str, object] = {"messages": list(map(_normalize_arguments, messages))}
+    async def apply_template(
+        self, messages: list[ChatMessage], tools: str | None = None, rewrite_json: Callable[[str], str] = str
+    ) -> str:
+        """`rewrite_json` gets the tools and each call's arguments, as valid JSON of a limited depth."""
+        body: dict[str, object] = {"messages": [_normalize_arguments(message, rewrite_json) for message in messages]}
         if tools is not None:
             if not _is_shallow_json(tools):
                 raise LlamaRequestError(f"tools must be JSON with a depth of at most {_MAX_JSON_DEPTH}", 400)
             # With another choice, the server also converts each schema to its own grammar. That refuses many valid
             # schemas, and a `pattern` with deeply nested groups crashes it.
-            body |= {"tools": msgspec.Raw(tools), "tool_choice": "none"}
+            body |= {"tools": msgspec.Raw(rewrite_json(tools)), "tool_choice": "none"}
         return (await self._send_request("/apply-template", body, _Prompt)).prompt
 
     async def tokenize(self, prompt: str) -> list[int]:
         return (await self._send_request("/tokenize", {"content": prompt, "add_special": True}, _Tokens)).tokens
+
+    async def tokenize_parts(self, parts: list[str | int]) -> list[int]:
+        """Each part is a token id, or a text that yields no control token. The first must be a text."""
+        body = {"content": parts, "add_special": True, "parse_special": False}
+        return (await self._send_request("/tokenize", body, _Tokens)).tokens
 
     async def find_special_tokens(self, texts: list[str]) -> set[int]:
         """Return the ids that `texts` yield only if the tokenizer recognizes special tokens."""
@@ -410,13 +400,13 @@ class LlamaClient:
             raise LlamaServerError(f"no valid answer from llama-server at {url}: {error!s}") from error
 
 
-def _normalize_arguments(message: ChatMessage) -> ChatMessage:
+def _normalize_arguments(message: ChatMessage, rewrite_json: Callable[[str], str]) -> ChatMessage:
     """The server refuses arguments that are not JSON, as after `max_tokens` has cut a call. Those become a string."""
 
     def normalize_call(call: ToolCall) -> ToolCall:
         arguments = call.function.arguments or "{}"
         arguments = arguments if _is_shallow_json(arguments) else msgspec.json.encode(arguments).decode()
-        return ToolCall(id=call.id, function=FunctionCall(call.function.name, arguments))
+        return ToolCall(id=call.id, function=FunctionCall(call.function.name, rewrite_json(arguments)))
 
     if not message.tool_calls:
         return message

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from nobleflow.protocol.generation import ChatMessage
+from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.reasoning import ReasoningFormat
 from nobleflow.protocol.tools import CALL_SYNTAXES, FunctionCall, ToolCall, ToolFormat
 from nobleflow.worker.llama_client import LlamaClient, LlamaRequestError, ServerProperties
@@ -31,6 +31,33 @@ SAMPLE_TOOL_CONVERSATION = [
     ChatMessage("tool", _RESULT, tool_call_id=_CALL.id),
 ]
 """The fingerprint covers it, so it must never change."""
+
+_EDGE_VALUE = r"""{"z":[48.8583701,1.0,1e21,-7,12345678901234567890,true,null,{},[]],"a":"é東\n\"\\/<&'\u0001"}"""
+_QUESTION = SAMPLE_TOOL_CONVERSATION[1]
+
+
+def _build_call_request(content: str, *arguments: str) -> GenerationRequest:
+    calls = [
+        ToolCall(id=f"tideCall{index}", function=FunctionCall("get_tide", text)) for index, text in enumerate(arguments)
+    ]
+    results = [ChatMessage("tool", _EDGE_VALUE, tool_call_id=call.id) for call in calls]
+    return GenerationRequest([_QUESTION, ChatMessage("assistant", content, calls), *results], tools=SAMPLE_TOOLS)
+
+
+EDGE_REQUESTS = {
+    "an empty last assistant message": GenerationRequest([_QUESTION, ChatMessage("assistant", "")]),
+    "empty messages": GenerationRequest([ChatMessage("system", ""), ChatMessage("user", "")]),
+    "whitespace and repeated roles": GenerationRequest(
+        [ChatMessage(role, " a \n") for role in ("user", "user", "assistant", "system", "user", "assistant")]
+    ),
+    "values in a call": _build_call_request("", _EDGE_VALUE),
+    "parallel calls with text": _build_call_request("Wait.", "{}", _EDGE_VALUE),
+    "a truncated call": _build_call_request("", '{"port": "Br'),
+    "values in a schema": GenerationRequest(
+        [_QUESTION], tools=SAMPLE_TOOLS.replace('"type": "string"', f'"minimum": 0.123456789, "default": {_EDGE_VALUE}')
+    ),
+}
+"""Where builds of llama.cpp may differ. Entries store their hashes in this order, so only append to it."""
 
 
 @dataclass(frozen=True)

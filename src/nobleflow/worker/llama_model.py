@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from nobleflow.protocol.generation import ChatMessage, FingerprintParts
+from nobleflow.protocol.generation import ChatMessage, FingerprintParts, GenerationRequest
 from nobleflow.protocol.model_source import ModelSource, select_server_options
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.protocol.worker import ServedModel
@@ -27,11 +27,13 @@ from nobleflow.worker.llama_client import (
     LlamaRequestError,
     LlamaServerError,
     LoraAdapter,
+    PromptTooLongError,
     ServerProperties,
 )
-from nobleflow.worker.llama_formats import SAMPLE_TOOL_CONVERSATION, SAMPLE_TOOLS, AnswerFormats
+from nobleflow.worker.llama_formats import EDGE_REQUESTS, SAMPLE_TOOL_CONVERSATION, SAMPLE_TOOLS, AnswerFormats
 from nobleflow.worker.llama_options import LORA_OPTION, list_model_options
 from nobleflow.worker.llama_process import ServerProcess, find_server_process
+from nobleflow.worker.llama_prompts import PromptBuilder
 from nobleflow.worker.llama_sampling import get_default_options
 from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.llama_weights import TRUST_ADVICE, FileWatcher, WeightsVerifier
@@ -207,12 +209,20 @@ def _hash_files(files: Iterable[Path]) -> "hashlib._Hash":
 
 
 async def _tokenize_sample(
-    client: LlamaClient, properties: ServerProperties, messages: list[ChatMessage], tools: str | None = None
+    client: LlamaClient,
+    properties: ServerProperties,
+    messages: list[ChatMessage],
+    tools: str | None = None,
+    *,
+    is_literal: bool = False,
 ) -> list[int] | None:
     """Return None if the template refuses the conversation. The date is removed, or the hash would change daily."""
     try:
-        prompt = await client.apply_template(messages, tools)
-    except LlamaRequestError:
+        request = GenerationRequest(messages, tools=tools)
+        prompt = await PromptBuilder(client, {}).render_prompt(
+            request, properties.context_tokens, is_literal=is_literal
+        )
+    except (LlamaRequestError, PromptTooLongError):
         return None
     if _CLOCK_NAMES.search(properties.chat_template):
         prompt = _DATE_PARTS.sub("", prompt)
@@ -224,6 +234,26 @@ async def hash_tool_prompts(client: LlamaClient, properties: ServerProperties, f
     conversations = (SAMPLE_TOOL_CONVERSATION[1:2], SAMPLE_TOOL_CONVERSATION) if formats.tool_format else ()
     prompts = [await _tokenize_sample(client, properties, messages, SAMPLE_TOOLS) for messages in conversations]
     return hashlib.sha256(msgspec.json.encode([prompts, list(formats.marker_tokens)])).hexdigest()[:16]
+
+
+async def hash_edge_prompts(client: LlamaClient, properties: ServerProperties) -> tuple[str, ...]:
+    """Return a hash for each of EDGE_REQUESTS."""
+    prompts = [
+        await _tokenize_sample(client, properties, request.messages or [], request.tools, is_literal=True)
+        for request in EDGE_REQUESTS.values()
+    ]
+    return tuple(hashlib.sha256(msgspec.json.encode(prompt)).hexdigest()[:8] for prompt in prompts)
+
+
+async def find_prompt_difference(
+    client: LlamaClient, properties: ServerProperties, parts: FingerprintParts, *, serves_tools: bool
+) -> str | None:
+    """An auditor cannot know a worker's prompt, so every server must build the reference's."""
+    hashes = zip(EDGE_REQUESTS.items(), await hash_edge_prompts(client, properties), parts.edge_prompts, strict=False)
+    cases = [
+        name for (name, request), own, expected in hashes if own != expected and (serves_tools or not request.tools)
+    ]
+    return f"llama-server builds other prompts than the reference server for {cases=}; use its build" if cases else None
 
 
 def export_source(model: LoadedModel, url: str) -> ModelSource:

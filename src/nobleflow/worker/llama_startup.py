@@ -20,6 +20,7 @@ from nobleflow.worker.llama_client import SHARED_CONTEXT_ADVICE, LlamaClient, Ll
 from nobleflow.worker.llama_formats import detect_formats
 from nobleflow.worker.llama_host_memory import HostMemory, UnsuitableDirectoryError, find_save_directory
 from nobleflow.worker.llama_model import LoadedModel, hash_tool_prompts
+from nobleflow.worker.llama_prompts import create_prompt_builder
 from nobleflow.worker.llama_sampling import ServerSampler, build_greedy_settings
 from nobleflow.worker.llama_slots import SlotLayout, SlotTable
 from nobleflow.worker.llama_timing import STEP_TOKENS, fit_predictor
@@ -95,6 +96,7 @@ async def create_llama_generator(
     )
     return LlamaGenerator(
         client,
+        await create_prompt_builder(client, control_token_ids),
         SlotTable(client, layout, host_memory, prefill_speed, needs_checkpoints=needs_checkpoints),
         sampler,
         CandidateSampler(tokens, stop_token_ids),

@@ -389,9 +389,10 @@ async def test_crash_is_not_reported_for_a_shorter_prompt_that_was_also_being_to
     assert router.list_frames(Refused) == [Refused("harmful", "failed", 0, is_harmful=True)]
 
 
-async def test_prompt_beyond_the_context_is_not_tokenized_whole(router, server):
+@pytest.mark.parametrize("text", ["<end>", "word "])
+async def test_prompt_beyond_the_context_is_not_tokenized_whole(router, server, text):
     server.tokenized_texts.clear()
-    router.prepare("a", request=GenerationRequest(messages=[ChatMessage("user", "<end>" * 200_000)]))
+    router.prepare("a", request=GenerationRequest(messages=[ChatMessage("user", text * 200_000)]))
 
     [refusal] = await wait_until(lambda: router.list_frames(Refused))
 

@@ -1,0 +1,151 @@
+"""Builds prompts in which a request's text stays text and its numbers keep their digits.
+
+The server's template engine rounds numbers, and its tokenizer finds control tokens anywhere. So both pass through the
+chat template as placeholders. See journal/literal-prompts.md.
+"""
+
+import json
+import re
+import secrets
+from collections.abc import Collection, Iterable
+from itertools import groupby
+
+from nobleflow.protocol.generation import ChatMessage, GenerationRequest
+from nobleflow.protocol.tools import FunctionCall, ToolCall
+from nobleflow.worker.llama_client import LlamaClient, PromptTooLongError
+
+_PIECE_LENGTH = 8192
+_MAX_TOKENS_PER_CUT = 32
+"""The most tokens that a cut through a word, a special token or a placeholder adds."""
+_MAX_EXACT_DIGITS = 15
+_INDEX_DIGITS = 7
+
+
+class _Placeholders:
+    """Each is an integer below 2**63, which no template changes. A random prefix separates it from a user's digits."""
+
+    def __init__(self) -> None:
+        self.prefix = str(10**10 + secrets.randbelow(8 * 10**10))
+        self.pattern = re.compile(f"{self.prefix}([0-9]{{{_INDEX_DIGITS}}})")
+
+
+class _RequestEscaper:
+    def __init__(self, start_pattern: re.Pattern[str], characters: _Placeholders, context_tokens: int) -> None:
+        self._start_pattern = start_pattern
+        self._characters = characters
+        self._context_tokens = context_tokens
+        self._numbers = _Placeholders()
+        self._number_texts: list[str] = []
+        self._placeholder_count = 0
+
+    def escape_message(self, message: ChatMessage) -> ChatMessage:
+        """The arguments of its calls need `escape_json`."""
+        escape = self._escape_text
+        calls = message.tool_calls and [
+            ToolCall(id=escape(call.id), function=FunctionCall(escape(call.function.name), call.function.arguments))
+            for call in message.tool_calls
+        ]
+        call_id = message.tool_call_id and escape(message.tool_call_id)
+        return ChatMessage(message.role, escape(message.content), calls, call_id)
+
+    def escape_json(self, text: str) -> str:
+        value = json.loads(text, parse_float=self._escape_number, parse_int=self._escape_number)
+        return json.dumps(self._escape_value(value), ensure_ascii=False)
+
+    def restore_numbers(self, prompt: str) -> str:
+        return self._numbers.pattern.sub(lambda match: self._number_texts[int(match[1])], prompt)
+
+    def _escape_value(self, value: object) -> object:
+        if isinstance(value, dict):
+            return {self._escape_text(key): self._escape_value(item) for key, item in value.items()}
+        if isinstance(value, list):
+            return list(map(self._escape_value, value))
+        return self._escape_text(value) if isinstance(value, str) else value
+
+    def _escape_text(self, text: str) -> str:
+        return self._start_pattern.sub(lambda match: self._add_placeholder(self._characters, ord(match[0])), text)
+
+    def _escape_number(self, text: str) -> int:
+        if len(text) <= _MAX_EXACT_DIGITS and text.lstrip("-").isdigit():
+            return int(text)
+        self._number_texts.append(text)
+        return int(self._add_placeholder(self._numbers, len(self._number_texts) - 1))
+
+    def _add_placeholder(self, placeholders: _Placeholders, index: int) -> str:
+        """Each stands for at least one token, which bounds their time and the size of the template's input."""
+        self._placeholder_count += 1
+        if self._placeholder_count >= self._context_tokens:
+            raise PromptTooLongError(self._placeholder_count)
+        return f"{placeholders.prefix}{index:0{_INDEX_DIGITS}}"
+
+
+class PromptBuilder:
+    def __init__(self, client: LlamaClient, control_tokens: dict[str, int]) -> None:
+        self._client = client
+        self._control_tokens = control_tokens
+        self._characters = _Placeholders()
+        """The index is the code point of a character that would begin a control token."""
+        self._token_pattern = re.compile(f"({_build_pattern(control_tokens)})")
+        # A template may trim two messages and join them, so the beginning of a token counts at the end of a text.
+        start_pattern = _build_pattern(control_tokens, r"|\s*\Z")
+        self._start_pattern = re.compile(f"(?={start_pattern}).", re.DOTALL)
+
+    async def build_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
+        """Raise PromptTooLongError if a long prompt exceeds `context_tokens`."""
+        if request.prompt_token_ids:
+            return request.prompt_token_ids
+        prompt = await self.render_prompt(request, context_tokens, is_literal=request.has_literal_prompt)
+        return await self.tokenize_prompt(prompt, context_tokens)
+
+    async def render_prompt(self, request: GenerationRequest, context_tokens: int, *, is_literal: bool) -> str:
+        """Return the input of `tokenize_prompt`. Without `is_literal`, it is the prompt of release 0.6.0."""
+        if not is_literal:
+            return await self._client.apply_template(request.messages or [], request.tools)
+        escaper = _RequestEscaper(self._start_pattern, self._characters, context_tokens)
+        messages = list(map(escaper.escape_message, request.messages or []))
+        return escaper.restore_numbers(await self._client.apply_template(messages, request.tools, escaper.escape_json))
+
+    async def tokenize_prompt(self, prompt: str, context_tokens: int) -> list[int]:
+        """A call cannot be cancelled, and its time can grow quadratically. So a long prompt is first counted in pieces.
+
+        Raise PromptTooLongError as soon as they fill `context_tokens`.
+        """
+        min_token_count = 0
+        if len(prompt) > _PIECE_LENGTH and len(self._restore_text(prompt).encode()) >= context_tokens:
+            for start in range(0, len(prompt), _PIECE_LENGTH):
+                piece_token_ids = await self._tokenize_text(prompt[start : start + _PIECE_LENGTH])
+                min_token_count += len(piece_token_ids) - _MAX_TOKENS_PER_CUT
+                if min_token_count >= context_tokens:
+                    raise PromptTooLongError(min_token_count)
+        return await self._tokenize_text(prompt)
+
+    async def _tokenize_text(self, text: str) -> list[int]:
+        if self._characters.prefix not in text:
+            return await self._client.tokenize(text)
+        parts = self._token_pattern.split(text)
+        return await self._client.tokenize_parts(
+            [self._control_tokens[part] if index % 2 else self._restore_text(part) for index, part in enumerate(parts)]
+        )
+
+    def _restore_text(self, text: str) -> str:
+        return self._characters.pattern.sub(lambda match: chr(int(match[1])), text)
+
+
+async def create_prompt_builder(client: LlamaClient, control_token_ids: Iterable[int]) -> PromptBuilder:
+    texts = {token_id: await client.detokenize([token_id]) for token_id in control_token_ids}
+    parsed_ids = await client.find_special_tokens([text for text in texts.values() if text])
+    return PromptBuilder(client, {text: token_id for token_id, text in texts.items() if token_id in parsed_ids})
+
+
+def _build_pattern(texts: Collection[str], inner_alternative: str = "") -> str:
+    """Match the longest of `texts`. The pattern is a trie, so its time does not depend on their number.
+
+    `inner_alternative` may replace what follows any character but a text's last.
+    """
+    branches = []
+    for character, group in groupby(sorted(filter(None, texts)), key=lambda text: text[0]):
+        suffixes = [text[1:] for text in group]
+        alternative = "|" if "" in suffixes else inner_alternative
+        rest = f"(?:{_build_pattern(suffixes, inner_alternative)}{alternative})" if any(suffixes) else ""
+        branches.append(re.escape(character) + rest)
+    return "|".join(branches) or "(?!)"
