@@ -3,6 +3,7 @@
 import asyncio
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from typing import IO
 
 from nobleflow.worker.interface import WorkerError
 from nobleflow.worker.llama_client import LlamaClient, LlamaUnavailableError
+from nobleflow.worker.llama_supervisor import kill_process_group
 
 _POLL_INTERVAL_SECONDS = 0.1
 _MEMORY_DIRECTORY = Path("/dev/shm")
@@ -58,6 +60,8 @@ async def run_llama_server(
             start_new_session=True,
             creationflags=_NEW_PROCESS_GROUP,
         )
+        resources.callback(shutil.rmtree, directory, ignore_errors=True)
+        resources.callback(kill_process_group, supervisor.pid)  # The supervisor itself may have been killed.
         resources.push_async_callback(asyncio.to_thread, supervisor.communicate)
         client = await resources.enter_async_context(aclosing(LlamaClient(f"http://127.0.0.1:{port}", api_key)))
         while True:

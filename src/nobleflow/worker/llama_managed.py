@@ -60,9 +60,14 @@ class ManagedBackEnd:
         if self._entry is None or self._entry.source is None:  # The routers refuse this one, and send their entries.
             profile = GeneratorProfile(self._model, UNVERIFIED_FINGERPRINT, 1, 1.0, 1.0, 1)
             return SimulatedGenerator(profile, clock=time, timers=asyncio.get_running_loop(), random=Random())
-        model_file = await self._store.provide_file(self._entry.source)
+        source, context_tokens = self._entry.source, self._entry.context_tokens
+        try:
+            model_file = await self._store.provide_file(source)
+        except BackEndUnavailableError:
+            self._entry = None  # The operator may have replaced the URL.
+            raise
         directory = create_server_directory()
-        client = await self._start_server(model_file, self._entry.source, self._entry.context_tokens, directory)
+        client = await self._start_server(model_file, source, context_tokens, directory)
         self._back_end = LlamaBackEnd(
             client,
             self._model,

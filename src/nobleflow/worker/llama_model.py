@@ -51,6 +51,10 @@ _CLOCK_NAMES = re.compile(r"\b(strftime_now|date_string|datetime)\b")
 _DATE_WORDS = (*calendar.month_name[1:], *calendar.month_abbr[1:], *calendar.day_name, *calendar.day_abbr, "AM", "PM")
 _DATE_PARTS = re.compile(rf" *(\d+|\b({'|'.join(_DATE_WORDS)})\b)")
 
+_PROMPT_VARIABLES = re.compile(
+    "LLAMA_(ARG_)?(NO_)?(CHAT_TEMPLATE(_FILE|_KWARGS)?|JINJA|PREFILL_ASSISTANT|REASONING|THINK)"
+)
+
 _PART_DESCRIPTIONS = {
     "model_file": "the GGUF file differs, as with another quantization: its SHA-256 begins with",
     "chat_template": "the chat template differs: its hash is",
@@ -263,7 +267,8 @@ def export_source(model: LoadedModel, url: str) -> ModelSource:
     options = select_server_options(model.process.arguments)
     if model.process.list_values("--chat-template-file"):
         options += ("--chat-template", model.properties.chat_template)
-    if names := {option.split()[0] for option in model.identity.model_options} - set(options):
+    names = {option.split()[0] for option in model.identity.model_options} - set(options)
+    if names := names | set(filter(_PROMPT_VARIABLES.fullmatch, model.process.environment or ())):
         raise LlamaServerError(
             f"--download-url supports no adapters, control vectors or options from the environment: {sorted(names)}"
         )

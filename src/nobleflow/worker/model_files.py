@@ -22,10 +22,12 @@ from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
 from nobleflow.worker.status import Downloading, Event
 
 RETRY_SECONDS = 5.0
+MAX_FORBIDDEN_RETRIES = 5
 _PROGRESS_INTERVAL_SECONDS = 5.0
 _RESERVED_DISK_BYTES = 1 << 30
 _MAX_REDIRECT_COUNT = 10
 _REDIRECT_STATUSES = (301, 302, 303, 307, 308)
+_TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 
 
 class ModelStore:
@@ -45,6 +47,7 @@ class ModelStore:
         self._ssl_context = ssl_context
         self._print_event = print_event
         self._verified_file: tuple[ModelSource, Path] | None = None
+        self._forbidden_count = 0
 
     async def provide_file(self, source: ModelSource) -> Path:
         """Raise BackEndUnavailableError if another call may succeed. It continues the download."""
@@ -84,10 +87,11 @@ class ModelStore:
             if (offset := output.seek(0, os.SEEK_END)) < source.byte_count:
                 if (needed := source.byte_count - offset + _RESERVED_DISK_BYTES) > shutil.disk_usage(file.parent).free:
                     raise WorkerError(f"the model needs {needed >> 20:,} MiB in {file.parent}; see --model-dir")
-                await self._fetch_bytes(source, output)
-            status = os.fstat(output.fileno())
-        with contextlib.suppress(FileNotFoundError):
-            if os.path.samestat(status, partial_file.stat()):
+                while await self._fetch_bytes(source, output, partial_file):
+                    pass
+            is_partial = _is_same_file(output, partial_file)
+        if is_partial:
+            with contextlib.suppress(FileNotFoundError):
                 partial_file.replace(file)
         if not await asyncio.to_thread(_has_content, file, source):
             file.unlink(missing_ok=True)
@@ -98,7 +102,8 @@ class ModelStore:
             )
         return file
 
-    async def _fetch_bytes(self, source: ModelSource, output: BinaryIO) -> None:
+    async def _fetch_bytes(self, source: ModelSource, output: BinaryIO, partial_file: Path) -> bool:
+        """Return whether the host has sent only a part of the range, so that another request must follow."""
         timeout = aiohttp.ClientTimeout(sock_connect=30, sock_read=60)
         async with (
             aiohttp.ClientSession(timeout=timeout, auto_decompress=False) as session,
@@ -106,21 +111,26 @@ class ModelStore:
         ):
             if response.status != HTTPStatus.PARTIAL_CONTENT:
                 output.seek(0)
-            next_report_time = 0.0
+            next_report_time, offset = 0.0, output.tell()
             while output.tell() < source.byte_count and (data := await response.content.readany()):
+                if not _is_same_file(output, partial_file):
+                    return False  # Another worker has completed it, and would take a write for a changed model.
                 output.write(data[: source.byte_count - output.tell()])
+                output.flush()
                 if time.monotonic() >= next_report_time or output.tell() == source.byte_count:
                     next_report_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
                     self._print_event(Downloading(source.url, output.tell(), source.byte_count))
             if output.tell() < source.byte_count and response.content_length is None:
                 raise aiohttp.ClientPayloadError("the response has no length, and ended early")
+            has_more = response.headers.get("Content-Range", "").endswith((f"/{source.byte_count}", "/*"))
+            return has_more and offset < output.tell() < source.byte_count
 
     async def _request_range(
         self, session: aiohttp.ClientSession, first_url: str, offset: int
     ) -> aiohttp.ClientResponse:
         """A router must not make the worker send requests to the plaintext services of its network."""
         url, location = URL(), first_url
-        for _ in range(_MAX_REDIRECT_COUNT):
+        for redirect_count in range(_MAX_REDIRECT_COUNT):
             try:
                 url = url.join(URL(location, encoded=True))
             except ValueError as error:
@@ -132,14 +142,25 @@ class ModelStore:
                 url, headers=headers, allow_redirects=False, ssl=self._ssl_context, proxy=_find_proxy(url)
             )
             if response.status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
+                self._forbidden_count = 0
                 return response
             response.close()
-            if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR or response.status == HTTPStatus.TOO_MANY_REQUESTS:
+            if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR or response.status in _TRANSIENT_STATUSES:
                 response.raise_for_status()
+            if response.status == HTTPStatus.FORBIDDEN and redirect_count:  # The next redirect has a new signature.
+                self._forbidden_count += 1
+                if self._forbidden_count <= MAX_FORBIDDEN_RETRIES:
+                    response.raise_for_status()
             if response.status not in _REDIRECT_STATUSES:
                 break
             location = response.headers.get("Location", "")
         raise WorkerError(f"{first_url} answered with status {response.status}; get the file, and give --model-file")
+
+
+def _is_same_file(output: BinaryIO, path: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(output.fileno()), path.stat())
+    return False
 
 
 def _find_proxy(url: URL) -> str | None:

@@ -1,14 +1,18 @@
 """With an invitation, `nobleflow worker --model NAME` gets the model, and runs llama-server only while it serves."""
 
+import contextlib
+import signal
 from pathlib import Path
 
 import msgspec
 import psutil
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from nobleflow.client import AsyncClient
 from nobleflow.network.tls import create_server_context
+from nobleflow.worker.llama_launch import ServerExitError, create_server_directory, run_llama_server
 from tests.integration.llama.servers import MESSAGES
 from tests.support.certificates import create_certificates
 from tests.support.integration.commands import run_command, run_json_command
@@ -81,3 +85,42 @@ async def test_worker_resumes_a_download_over_https_and_runs_its_server(
     save_directory = Path(server.cmdline()[server.cmdline().index("--slot-save-path") + 1])
     worker.process.kill()
     await wait_until(lambda: not (server.is_running() or save_directory.exists()))
+
+
+@pytest.mark.parametrize("signal_number", [None, signal.SIGTERM, signal.SIGKILL])
+async def test_server_ends_although_a_script_started_it_or_its_supervisor_got_a_signal(
+    llama_server_program, model_file, tmp_path, signal_number
+):
+    script, directory = tmp_path / "llama.sh", create_server_directory()
+    script.write_text(f'#!/bin/sh\n{llama_server_program} "$@"\nexit 0\n')
+    script.chmod(0o755)
+    async with run_llama_server(str(script), model_file, ["--threads", "1", "--ctx-size", "256"], directory):
+        [supervisor] = [child for child in psutil.Process().children() if str(directory) in child.cmdline()]
+        [server] = [child for child in supervisor.children(recursive=True) if child.name() == "llama-server"]
+        if signal_number:
+            supervisor.send_signal(signal_number)
+    try:
+        await wait_until(lambda: not server.is_running() or is_zombie(server))
+        assert not directory.exists()
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            server.kill()
+
+
+def is_zombie(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+
+
+async def test_missing_program_is_named(model_file):
+    with pytest.raises(ServerExitError, match="absent-program"):
+        async with run_llama_server("absent-program", model_file, [], create_server_directory()):
+            pass
+
+
+async def test_export_refuses_a_prompt_option_from_the_environment(start_server, tmp_path):
+    server = await start_server(environment={"LLAMA_ARG_CHAT_TEMPLATE": "chatml"})
+    options = ("--llama-server", server.url, "--model", "model", "--download-url", "https://example.com/model.gguf")
+    assert (
+        "LLAMA_ARG_CHAT_TEMPLATE" in (await run_command("fingerprint", *options, cwd=tmp_path, expected_code=1)).stderr
+    )

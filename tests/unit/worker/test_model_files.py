@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import os
 import ssl
 from types import SimpleNamespace
 
@@ -12,9 +13,9 @@ from aiohttp.test_utils import TestServer
 
 from nobleflow.protocol.model_source import ModelSource, select_server_options
 from nobleflow.protocol.worker import ServedModel
-from nobleflow.worker.interface import BackEndUnavailableError, WorkerError
+from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama_managed import ManagedBackEnd
-from nobleflow.worker.model_files import ModelStore
+from nobleflow.worker.model_files import MAX_FORBIDDEN_RETRIES, ModelStore
 from tests.support.waiting import wait_until
 
 CONTENT = bytes(range(256)) * 100
@@ -51,6 +52,10 @@ async def host(tmp_path):
             await wait_until(lambda: host.events)
             request.transport.close()
             return response
+        if host.part_bytes:
+            part = CONTENT[offset : offset + host.part_bytes]
+            content_range = f"bytes {offset}-{offset + len(part) - 1}/{len(CONTENT)}"
+            return web.Response(body=part, status=206, headers={"Content-Range": content_range})
         return web.Response(body=host.content[offset * (host.status == 206) :], status=host.status)
 
     async def redirect(request):
@@ -60,7 +65,7 @@ async def host(tmp_path):
     application.add_routes([web.get("/model", redirect), web.get("/file", send_file)])
     async with TestServer(application) as server:
         host = SimpleNamespace(location="/file", content=CONTENT, status=206, cut_count=0, offsets=[], events=[])
-        host.before_answer, host.has_length = lambda: asyncio.sleep(0), True
+        host.before_answer, host.has_length, host.part_bytes = lambda: asyncio.sleep(0), True, 0
         host.source = ModelSource(str(server.make_url("/model")), DIGEST, len(CONTENT))
         host.create_store = lambda own_file=None, allows_loopback=True: ModelStore(
             tmp_path / "models",
@@ -95,6 +100,44 @@ async def test_damaged_partial_file_is_downloaded_again(host, tmp_path):
         await host.create_store().provide_file(host.source)
     assert ((await host.create_store().provide_file(host.source)).read_bytes(), host.offsets) == (CONTENT, [100, 0])
     assert host.events[-1].received_byte_count == len(CONTENT)
+
+
+async def test_download_continues_after_a_shorter_range(host):
+    host.part_bytes = 10_000
+    file = await host.create_store().provide_file(host.source)
+    assert (file.read_bytes(), host.offsets) == (CONTENT, [0, 10_000, 20_000])
+
+
+@pytest.mark.parametrize("status", [403, 408])
+async def test_download_is_repeated_after_a_transient_refusal(host, status):
+    store = host.create_store()
+    host.status = status
+    for _ in range(MAX_FORBIDDEN_RETRIES):
+        with pytest.raises(BackEndUnavailableError):
+            await store.provide_file(host.source)
+    with pytest.raises(WorkerError) as error:
+        await store.provide_file(host.source)
+    assert isinstance(error.value, BackEndUnavailableError) == (status == 408)
+    host.status = 206
+    assert (await store.provide_file(host.source)).read_bytes() == CONTENT
+
+
+async def test_worker_asks_for_the_entry_again_after_a_failed_download(host):
+    back_end = ManagedBackEnd("", "m", host.create_store(), slot_count=1, cache_byte_count=0, print_event=print)
+    host.status = 503
+    with pytest.raises(BackEndUnavailableError, match="not loaded yet"):
+        await back_end.adapt_generator([ServedModel("m", "fingerprint", 100, None, host.source)])
+    with pytest.raises(BackEndUnavailableError, match="download"):
+        await back_end.create_generator()
+    assert (await back_end.create_generator()).profile.model_fingerprint == UNVERIFIED_FINGERPRINT
+
+
+async def test_slower_download_does_not_write_to_the_completed_file(host):
+    async def complete_download():
+        os.utime(await host.create_store().provide_file(host.source), (1, 1))
+
+    host.before_answer = complete_download
+    assert (await host.create_store().provide_file(host.source)).stat().st_mtime == 1
 
 
 async def test_download_sends_no_login_from_netrc(host, tmp_path, monkeypatch):
