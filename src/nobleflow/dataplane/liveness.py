@@ -61,6 +61,8 @@ class WorkerRow(TableRow):
     reported_step_seconds: float
     min_step_seconds: float
     """The predicted time of the running prefill chunk, or 0."""
+    stopped_chunk_ends_at: float
+    """Until then the worker may still run a prefill chunk of a job that was removed."""
     prefill_progress_at: float
     decode_step_seconds: float
     prefill_job_index: Int32

@@ -29,6 +29,8 @@ class MatcherRow(TableRow):
     sent_offset: Int32
     verified_offset: Int32
     """The matcher is useless unless the writer has accepted exactly the tokens before this offset."""
+    pending_run_count: Int32
+    """The runs that have no verdict yet."""
     trigger_token_id: Int32
     """The only control token that the grammar may allow, or -1."""
 
@@ -183,6 +185,7 @@ def _submit_runs(
         set_run(sent_runs[run_count], run.target, run.epoch, matcher.sent_offset, end - start, run.finish_code)
         run_count, id_count = run_count + 1, copy_items(sent_ids, id_count, token_ids, start, end)
         matcher.sent_offset += end - start
+        matcher.pending_run_count += 1
     batch = copy_to_bytearray(sent_runs[:run_count]), copy_to_bytearray(sent_ids[:id_count])
     return batch[0], batch[1], copy_to_bytearray(entries[: 3 * run_count]), copy_to_bytes(output[:size]), gap_handles
 
@@ -198,6 +201,7 @@ def _confirm_runs(
         matcher = matchers[writer.matcher_index]
         if matcher.matcher_id == entries[3 * index]:
             matcher.verified_offset = run.offset + run.token_count
+            matcher.pending_run_count -= 1
             has_first_token = has_first_token or (writer.epoch > 1 and not writer.epoch_token_count)
         else:
             run.target = 0

@@ -28,7 +28,8 @@ class ReviewEvent(IntEnum):
 def _measure_decode_step(worker: WorkerRow, token_count: int, now: float) -> float:
     """Use only periods without a prefill, which would be mistaken for slow decoding."""
     reviewed_at, worker.reviewed_at = worker.reviewed_at, now
-    if token_count < 0 or worker.min_step_seconds or worker.prefill_progress_at >= reviewed_at or worker.is_silent:
+    has_prefilled = max(worker.prefill_progress_at, worker.stopped_chunk_ends_at) >= reviewed_at
+    if token_count < 0 or worker.min_step_seconds or has_prefilled or worker.is_silent:
         return NO_SAMPLE
     step_seconds = (now - reviewed_at) / max(token_count, 0.5)
     if token_count:

@@ -1,10 +1,13 @@
 """Measures for how long this process has not run or not handled its input. timeouts.py has the thresholds.
 
-See journal/one-owner-for-pauses-and-penalties.md.
+See journal/one-owner-for-pauses-and-penalties.md and journal/postponed-deadlines.md.
 """
 
+from bisect import bisect_left
 from enum import Enum, auto
 from math import inf
+from operator import attrgetter
+from typing import NamedTuple
 
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.timeouts import (
@@ -18,6 +21,8 @@ from nobleflow.protocol.timeouts import (
 
 _SAMPLE_SECONDS = 0.002
 """Reading the CPU clock is a system call, so the messages within this time share one."""
+_MAX_STALL_COUNT = 256
+"""Of those that are remembered. They span more running time than any timeout."""
 
 
 class Pause(Enum):
@@ -30,18 +35,42 @@ class Pause(Enum):
     LONG = auto()
 
 
+class _Stall(NamedTuple):
+    running_time: float
+    """It was constant during the stall."""
+    ended_at: float
+
+
 class PauseDetector:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self.read_at = self.checked_at = clock.monotonic()
         """The last two timeout checks. Timers can precede pending input, unless it predates `read_at`."""
         self._waited_seconds, self._timeout_factor = 0.0, 1.0
+        self._stalls = [_Stall(self.checked_at, self.checked_at)]
         self.restart_measurement()
 
     def record_check(self, now: float, timeout_factor: float) -> None:
         """`timeout_factor` is that of the congestion monitor, and applies until the next check."""
         self._waited_seconds, self._timeout_factor = self.measure_waited_seconds(now), timeout_factor
+        if now - self.checked_at > MAX_WAIT_STEP_SECONDS:
+            self._stalls = [*self._stalls[-_MAX_STALL_COUNT:], _Stall(self.convert_to_running_time(now), now)]
         self.read_at, self.checked_at = self.checked_at, now
+
+    def convert_to_running_time(self, time: float) -> float:
+        """Map a monotonic time that is not in the future to a clock that stands still during this process's stalls.
+
+        A stall therefore postpones every deadline on that clock by its own length, and needs no handler.
+        """
+        running_time, ended_at = self._stalls[-1]
+        if time >= ended_at:
+            return running_time + min(time, self.checked_at + MAX_WAIT_STEP_SECONDS) - ended_at
+        index = bisect_left(self._stalls, time, key=attrgetter("ended_at"))
+        running_time, ended_at = self._stalls[max(index - 1, 0)]
+        return min(running_time + time - ended_at, self._stalls[index].running_time)
+
+    def measure_running_seconds(self, since: float, now: float) -> float:
+        return self.convert_to_running_time(now) - self.convert_to_running_time(since)
 
     def measure_waited_seconds(self, now: float) -> float:
         """Return a monotonic time that leaves out this process's stalls, and runs slower while peers are late."""

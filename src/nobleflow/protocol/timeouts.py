@@ -26,7 +26,7 @@ KEEPALIVE_CHECK_SECONDS = 0.25
 MAX_CLOCK_STEP_SECONDS = 0.1
 """Of the time between two of its steps, the journal's timeouts count at most this."""
 MAX_WAIT_STEP_SECONDS = 0.25
-"""The same for the search for a worker, and for the wait until a segment's member is replaced."""
+"""The same for a leader's waits for workers, and for the wait until a segment's member is replaced."""
 NORMAL_STALL_SECONDS = 0.4
 """A shorter stall of this process does not lengthen its waits for peers."""
 STALL_SECONDS = 0.5

@@ -154,6 +154,8 @@ class ClassifyJob(JobMessage, tag="s_classify"):
 
     wallet_id: str
     priority: Priority
+    age_seconds: float = 0.0
+    """For how long the stream has had that priority, also on earlier connections. A router of 0.6.0 leaves it 0."""
 
 
 class StopJob(JobMessage, tag="s_stop"):

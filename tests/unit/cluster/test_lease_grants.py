@@ -17,7 +17,8 @@ def test_group_renews_only_the_grants_that_it_lists():
 
 
 def test_job_is_silent_from_the_last_renewal_of_its_grant():
-    table, job = GrantTable(), JobProxy(Mock(), Mock(), "worker", HOLDER_ID, 1.0)
+    pauses = Mock(measure_running_seconds=lambda since, now: now - since)
+    table, job = GrantTable(), JobProxy(Mock(), pauses, Mock(), "worker", HOLDER_ID, 1.0)
     job.renew_lease(table.grant_renewal(HOLDER_ID, 1, 1.0))
     table.renew_group(HOLDER_ID, [1], 3.0)
-    assert (job.is_silent_since(2.0), job.is_silent_since(4.0)) == (False, True)
+    assert job.measure_silent_seconds(4.0) == 1.0

@@ -75,6 +75,16 @@ def test_waited_time_leaves_out_stalls_and_runs_slower_during_congestion():
     assert [detector.measure_waited_seconds(now) for now in (5, 5.08, 9)] == pytest.approx([0.25, 0.27, 0.3125])
 
 
+def test_running_time_counts_a_quarter_second_of_each_stall():
+    detector = PauseDetector(FakeClock())
+    for now in (0.125, 2.125, 2.25, 3.25):
+        detector.record_check(now, timeout_factor=4)
+
+    times = (-1, 0.125, 0.25, 1, 2.125, 2.25, 3, 3.25, 3.375, 9)
+    expected_times = [-1, 0.125, 0.25, 0.375, 0.375, 0.5, 0.75, 0.75, 0.875, 1]
+    assert list(map(detector.convert_to_running_time, times)) == expected_times
+
+
 def test_running_clock_leaves_out_stalls_and_dates_the_end_of_an_absence():
     clock = FakeClock()
     running_clock = RunningClock(clock)

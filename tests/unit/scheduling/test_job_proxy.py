@@ -13,7 +13,7 @@ REGISTRY_ID = 7
 @pytest.mark.parametrize("late_role", [None, "leader", "registry"])
 def test_timeout_is_reported_unless_a_router_was_late_at_any_time_of_the_attempt(late_role):
     outbox = Mock()
-    job = JobProxy(outbox, Mock(), "worker", REGISTRY_ID, 1.0)
+    job = JobProxy(outbox, Mock(), Mock(), "worker", REGISTRY_ID, 1.0)
     job.report = Mock(has_recent_delay=late_role == "registry")
     outbox.has_recent_delay.return_value = late_role == "leader"
     job.detect_router_delay(2.0)

@@ -362,9 +362,9 @@ class RouterCore:
         self._shedder.record_timer_lag(lag_seconds)
         self._congestion.record_timer_lag(lag_seconds, now)
         if pauses.has_stalled:
-            self._registry.handle_stall(now)
-            for stream in self._streams.values():
-                stream.handle_stall(now)
+            self._registry.handle_stall(pauses.check_interval_seconds, now)
+            for segment in self._table.list_led_segments():
+                segment.record_leader_stall()
         expects_peers = bool(self._streams or self._sessions.leases)
         if self._sessions.health.check_timeouts(now, expects_peers=expects_peers):
             self._registry.publish_conditions(now)
@@ -380,6 +380,7 @@ class RouterCore:
         if pauses.has_paused_long:
             self._reader_registry.handle_long_pause(pauses.check_interval_seconds, now)
         self._reader_registry.check_timeouts(now)
+        self._deliver_local_messages()  # After a stall, the registry's reports withdraw its suspicions.
         for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
             stream.advance_handoff(now)
         self._deliver_local_messages()

@@ -190,11 +190,13 @@ class Candidates:
 
     # The search.
 
-    def search_slot(self, seeker: SlotSeeker, query: SlotQuery, primary: JobProxy | None, now: float) -> None:
+    def search_slot(
+        self, seeker: SlotSeeker, query: SlotQuery, primary: JobProxy | None, stalled_since: float, now: float
+    ) -> None:
         """Start the search, or continue it if `query` is unchanged."""
         if query != self._query or (self.is_search_exhausted(now) and self.attempts.clear_exclusions()):
             self._query, self._searched_since = query, now
-            request, stalled_since = self.build_slot_request(query, primary), self._stream.last_token_at or -inf
+            request = self.build_slot_request(query, primary)
             self._context.acquirer.start_acquisition(request, seeker, now, stalled_since=stalled_since)
 
     def retry_primary(self, primary: JobProxy, now: float) -> None:
@@ -259,7 +261,7 @@ class Candidates:
         self.cancel_search()
         if primary and primary.worker_id == offer.worker_id:
             primary.assume_loss()  # A registry offers no worker that has a job of this stream.
-        self.jobs.append(JobProxy.from_offer(context.outbox, self._stream, registry_id, offer, now))
+        self.jobs.append(JobProxy.from_offer(context.outbox, context.pauses, self._stream, registry_id, offer, now))
 
     def exchange_job(self, registry_id: ProcessId, offer: OfferSlot, primary: JobProxy | None, now: float) -> bool:
         """Take an offer that no search awaits instead of the only job, if it is quicker. Return whether it was."""

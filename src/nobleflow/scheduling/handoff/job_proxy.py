@@ -1,6 +1,6 @@
 """One job as its stream's leader sees it: what its registry reported, its deadlines, and the commands for it.
 
-The deadlines are set once, on the leader's clock. Nothing that the worker does moves them later.
+The deadlines are set once, in the leader's running time. Nothing that the worker does moves them later.
 """
 
 from collections.abc import Sequence
@@ -11,6 +11,7 @@ from typing import Protocol, Self
 from nobleflow.cluster.lease_grants import Grant
 from nobleflow.cluster.outbox import Outbox, RelayMessage
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.pauses import PauseDetector
 from nobleflow.protocol.streams import Assignment, NewStream
 from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
 from nobleflow.protocol.worker import ClaimResult, compute_tokenization_timeout
@@ -64,7 +65,11 @@ class ManagedStream(Protocol):
 
     @property
     def last_token_at(self) -> float:
-        """0 until there is a token."""
+        """0 until this leader has accepted a token."""
+
+    @property
+    def awaits_verdict(self) -> bool:
+        """Whether a grammar process has tokens of the current epoch."""
 
     @property
     def missed_heartbeat_at(self) -> float:
@@ -99,6 +104,7 @@ class ManagedStream(Protocol):
 @dataclass(slots=True, eq=False)
 class JobProxy:
     _outbox: Outbox
+    _pauses: PauseDetector
     _stream: ManagedStream
     worker_id: str
     registry_id: ProcessId | None
@@ -118,8 +124,6 @@ class JobProxy:
     """When the job last left its connection or its leader."""
     ready_at: float = inf
     """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
-    deadline: float = inf
-    """For acceptance, and then for the first token."""
     is_prepared: bool = False
     is_failure_recorded: bool = False
     was_delayed: bool = False
@@ -129,6 +133,9 @@ class JobProxy:
     """When it was first told to generate early."""
     start_offset: int = 0
     """Of its epoch, once it has one."""
+    _harm_report_deadline: float = inf
+    _deadline: float = inf
+    """For acceptance, and then for the first token. It and the next three are running times."""
     _accept_deadline: float = inf
     _preparation_deadline: float = inf
     """Replaces both deadlines for acceptance once the worker says that it is preparing."""
@@ -142,18 +149,26 @@ class JobProxy:
         self.condition_since = now = self.heard_at
         if self.registry_id is None:
             self.condition, self.start_offset = "detached", self._stream.assignments[-1].start_offset
-            self.detached_at = self.predicted_at = self.deadline = now
+            self.detached_at = self.predicted_at = now
+            self._deadline = self._pauses.convert_to_running_time(now)
             self.condition_since = _bound_failure_time(self._stream.missed_heartbeat_at, now)
 
     @classmethod
     def from_offer(
-        cls, outbox: Outbox, stream: ManagedStream, registry_id: ProcessId, offer: OfferSlot, now: float
+        cls,
+        outbox: Outbox,
+        pauses: PauseDetector,
+        stream: ManagedStream,
+        registry_id: ProcessId,
+        offer: OfferSlot,
+        now: float,
     ) -> Self:
         assert offer.worker_id is not None
         is_standby = offer.priority is Priority.STANDBY
         predicted_at = now + offer.first_token_seconds
         return cls(
             outbox,
+            pauses,
             stream,
             offer.worker_id,
             registry_id,
@@ -176,7 +191,7 @@ class JobProxy:
     @property
     def harm_report_deadline(self) -> float:
         """Until when the worker of an unaccepted job may report harm, even if the job is stopped."""
-        return self._preparation_deadline if self.is_prepared and self.condition != "lost" else -inf
+        return self._harm_report_deadline if self.is_prepared and self.condition != "lost" else -inf
 
     @property
     def is_out_of_contact(self) -> bool:
@@ -191,8 +206,16 @@ class JobProxy:
     def has_written(self) -> bool:
         return self._stream.next_offset > self.start_offset
 
-    def is_silent_since(self, time: float) -> bool:
-        return self.heard_at < time and (self._grant is None or self._grant.renewed_at < time)
+    def measure_silent_seconds(self, now: float) -> float:
+        heard_at = max(self.heard_at, self._grant.renewed_at) if self._grant else self.heard_at
+        return self._pauses.measure_running_seconds(heard_at, now)
+
+    def measure_condition_seconds(self, now: float) -> float:
+        return self._pauses.measure_running_seconds(self.condition_since, now)
+
+    def measure_overdue_seconds(self, now: float) -> float:
+        """Return the time since the deadline for its acceptance or its first token; negative before that."""
+        return self._pauses.convert_to_running_time(now) - self._deadline
 
     def is_suspicion_confirmed(self, now: float) -> bool:
         """A router whose input is cut off finds all its workers silent, so both roles must have heard a peer since."""
@@ -201,30 +224,35 @@ class JobProxy:
 
     def predict_wait_seconds(self, now: float) -> float:
         """Return the time until the first token. A job that is late is expected to be as late again."""
-        return abs(self.predicted_at - now)
+        if now <= self.predicted_at:
+            return self.predicted_at - now
+        return self._pauses.measure_running_seconds(self.predicted_at, now)
+
+    def measure_answer_seconds(self, now: float) -> float:
+        """Return the time that is left until the job counts as unanswered."""
+        return inf if self.is_accepted else self._accept_deadline - self._pauses.convert_to_running_time(now)
 
     def is_unanswered(self, now: float) -> bool:
-        return not self.is_accepted and now > self._accept_deadline
+        return self.measure_answer_seconds(now) < 0
 
     def has_missed_deadline(self, now: float) -> bool:
         """For a job without an epoch. It has met the deadline if it only waits for the leader."""
         is_waiting = self.has_early_tokens if self.decodes else now >= self.ready_at
-        return now > self.deadline and not is_waiting
+        return self.measure_overdue_seconds(now) > 0 and not is_waiting
 
     def restart_deadline(self, now: float) -> None:
         """The job was accepted, or stops being a warm standby, whose prefill may wait for any time."""
         self.predicted_at = max(now, self.ready_at if self.ready_at < inf else self.predicted_at)
-        self.deadline = now + _PREDICTION_TOLERANCE * (self.predicted_at - now) + _DEADLINE_MARGIN_SECONDS
+        timeout_seconds = _PREDICTION_TOLERANCE * (self.predicted_at - now) + _DEADLINE_MARGIN_SECONDS
+        self._deadline = self._pauses.convert_to_running_time(now) + timeout_seconds
 
     def postpone_deadlines(self, now: float) -> None:
         """The job had to wait for the leader until `now`, which does not make it late."""
         self.predicted_at = max(self.predicted_at, now)
-        self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
-        self._accept_deadline = max(self._accept_deadline, now + _ACCEPT_SECONDS)
+        self._deadline = max(self._deadline, self._pauses.convert_to_running_time(now) + _DEADLINE_MARGIN_SECONDS)
 
-    def handle_stall(self, now: float) -> None:
-        self.heard_at = self.condition_since = now
-        self.postpone_deadlines(now)
+    def postpone_first_token(self, uncounted_seconds: float) -> None:
+        self._deadline += uncounted_seconds
 
     def detect_router_delay(self, now: float) -> bool:
         """Return whether its leader, its registry or the link between them has just been slow."""
@@ -267,7 +295,7 @@ class JobProxy:
             if not self.is_accepted:
                 self.restart_deadline(now)
         elif report.is_preparing and not self.is_accepted:
-            self.deadline = self._accept_deadline = max(self.deadline, self._preparation_deadline)
+            self._deadline = self._accept_deadline = max(self._deadline, self._preparation_deadline)
         if report.is_accepted or report.refusal or not self.is_accepted:  # Otherwise a later report overtook it.
             self.report, self.refusal = report, report.refusal
         self.registry_id = registry_id
@@ -289,14 +317,17 @@ class JobProxy:
         request = stream.request.generation_request
         transfer_seconds = len(request) / _PREPARE_BYTES_PER_SECOND
         self.is_prepared = True
-        self._accept_deadline = now + transfer_seconds + _ACCEPT_SECONDS
+        running_time = self._pauses.convert_to_running_time(now)
+        arrival_time = running_time + transfer_seconds
+        self._accept_deadline = arrival_time + _ACCEPT_SECONDS
         timeout_seconds = _DEADLINE_MARGIN_SECONDS * self._outbox.timeout_factor
-        self.deadline = now + transfer_seconds + timeout_seconds
+        self._deadline = arrival_time + timeout_seconds
         if follows_failure and timeout_seconds < LATE_ACCEPTANCE_SECONDS:
-            self._report_timeout_at, self.deadline = self.deadline, now + transfer_seconds + LATE_ACCEPTANCE_SECONDS
+            self._report_timeout_at, self._deadline = self._deadline, arrival_time + LATE_ACCEPTANCE_SECONDS
         download_seconds = (len(request) + 4 * stream.next_offset) / _MIN_DOWNLINK_BYTES_PER_SECOND
-        preparation_seconds = download_seconds + compute_tokenization_timeout(len(request))
-        self._preparation_deadline = now + preparation_seconds + _ACCEPT_SECONDS
+        preparation_seconds = download_seconds + compute_tokenization_timeout(len(request)) + _ACCEPT_SECONDS
+        self._preparation_deadline = running_time + preparation_seconds
+        self._harm_report_deadline = now + preparation_seconds
         prefix, is_long = stream.read_token_ids(0), stream.has_long_request
         is_auditable = stream.request.audit is not None
         self._send(
@@ -308,7 +339,7 @@ class JobProxy:
         self.decodes = decodes
         if decodes and self.decodes_since is None:
             self.decodes_since = now
-            self.deadline = max(self.deadline, now + _DEADLINE_MARGIN_SECONDS)
+            self._deadline = max(self._deadline, self._pauses.convert_to_running_time(now) + _DEADLINE_MARGIN_SECONDS)
         prefix_offset = self.report.prefix_token_count if self.report else 0
         token_ids = self._stream.read_token_ids(prefix_offset)
         self._send(ExtendJob(self._stream.receipt, self.worker_id, prefix_offset, token_ids, decodes))
@@ -345,8 +376,9 @@ class JobProxy:
             return False
         return not report.awaits_assign
 
-    def send_classify(self, priority: Priority) -> None:
-        self._send(ClassifyJob(self._stream.receipt, self.worker_id, self._stream.request.wallet_id, priority))
+    def send_classify(self, priority: Priority, age_seconds: float = 0.0) -> None:
+        stream = self._stream
+        self._send(ClassifyJob(stream.receipt, self.worker_id, stream.request.wallet_id, priority, age_seconds))
 
     def renew_lease(self, grant: Grant | None = None) -> None:
         """`grant` lasts until the next command or change of condition, after which the job must report again."""
@@ -368,7 +400,7 @@ class JobProxy:
 
     def report_late_acceptance(self, now: float) -> None:
         """The job is kept, but its worker must not escape a quarantine by that."""
-        if now > self._report_timeout_at and not self.is_preparing:
+        if self._pauses.convert_to_running_time(now) > self._report_timeout_at and not self.is_preparing:
             self._report_timeout_at = inf
             self.report_timeout("no_progress", now)
 

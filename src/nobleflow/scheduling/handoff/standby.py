@@ -67,7 +67,9 @@ class WarmStandby:
         self._context.acquirer.start_acquisition(request, self, now)
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
-        self.job = JobProxy.from_offer(self._context.outbox, self._stream, registry_id, offer, now)
+        self.job = JobProxy.from_offer(
+            self._context.outbox, self._context.pauses, self._stream, registry_id, offer, now
+        )
         self.job.send_prepare(now)
 
     def follow_primary(self, primary: JobProxy, now: float) -> None:
@@ -110,8 +112,10 @@ class WarmStandby:
         return job
 
     def check_job(self, job: JobProxy, now: float) -> None:
-        may_recover = job.condition in ("silent", "overdue") and now < job.condition_since + _SUSPICION_TIMEOUT_SECONDS
-        if (job.condition != "healthy" and not may_recover) or (not job.is_accepted and now > job.deadline):
+        is_suspected = job.condition in ("silent", "overdue")
+        may_recover = is_suspected and job.measure_condition_seconds(now) < _SUSPICION_TIMEOUT_SECONDS
+        is_late = not job.is_accepted and job.measure_overdue_seconds(now) > 0
+        if (job.condition != "healthy" and not may_recover) or is_late:
             if job.refusal == "harmful":
                 self._candidates.record_failure(job, now)
             elif job.refusal != "preempted":

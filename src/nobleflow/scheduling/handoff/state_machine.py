@@ -27,6 +27,7 @@ from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.handoff.pool_size import PoolSizeBound
 from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, PromotionRule, Rule, State
+from nobleflow.scheduling.handoff.token_wait import TokenWait
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
 from nobleflow.scheduling.slots.acquisition import SlotSeeker
 from nobleflow.scheduling.trust.verdicts import SearchStage, decide_verdict, needs_more_workers
@@ -53,6 +54,8 @@ _MAX_TIMEOUT_EXTENSION_SECONDS = 2.0
 """After a reader's absence, the worker or the search gets at least that absence or this to answer."""
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
+_MAX_DELAYED_SEARCH_SECONDS = 3 * REPLACEMENT_TIMEOUT_SECONDS
+"""A search ends after this even if a router may have delayed every candidate."""
 _READER_CHANGE_SECONDS = 1.0
 """How long a stream without a token keeps its candidates after a router has detached its reader."""
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
@@ -85,7 +88,7 @@ class Handoff:
         "_has_released_first_slot",
         "_is_committing",
         "_last_writer",
-        "_needed_since",
+        "_min_progress_deadline",
         "_paused_at",
         "_pool_size",
         "_primary",
@@ -94,8 +97,9 @@ class Handoff:
         "_search_seconds",
         "_slot_kept_until",
         "_slot_priority",
+        "_slot_priority_since",
         "_stream",
-        "_waited_seconds",
+        "_wait",
         "deadline",
         "has_timeouts",
         "quiet_until",
@@ -109,18 +113,20 @@ class Handoff:
         self.standby = WarmStandby(context, stream, self._candidates)
         self._primary: JobProxy | None = None
         if stream.assignments:
-            self._primary = JobProxy(context.outbox, stream, stream.assignments[-1].worker_id, None, now)
+            self._primary = JobProxy(
+                context.outbox, context.pauses, stream, stream.assignments[-1].worker_id, None, now
+            )
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = self._has_full_context_claim = False
         self._has_released_first_slot = False
         """The reader left before the first assignment, so the admission's slot went back to its pool."""
         self._slot_kept_until = -inf
-        self._needed_since: float | None = None
-        self._paused_at, self._waited_seconds = now, 0.0
-        """When the last reader left, and for how long it had then waited for a token."""
+        self._wait = TokenWait(context.pauses, stream, now)
+        self._paused_at, self._min_progress_deadline = now, -inf
+        """When the last reader left, and until when the worker may resend the tokens of that absence."""
         self._reviewed_offset = stream.next_offset
-        self._slot_priority = Priority.HANDOFF
+        self._slot_priority, self._slot_priority_since = Priority.HANDOFF, now
         self._search_seconds = 0.0
         self._counted_at: float | None = None
         self._pool_size = PoolSizeBound()
@@ -137,14 +143,16 @@ class Handoff:
 
     def set_needs_tokens(self, needs_tokens: bool, now: float, *, expects_reader: bool = False) -> None:
         """A reader's absence stops the timeouts. If it restarted them, one that reconnects often would wait forever."""
+        self._update_wait(now)
+        self._wait.is_needed = needs_tokens
         if needs_tokens:
             extension_seconds = min(now - self._paused_at, _MAX_TIMEOUT_EXTENSION_SECONDS)
-            self._needed_since = now - max(0.0, self._waited_seconds - extension_seconds)
+            if self._wait.seconds < _PROGRESS_TIMEOUT_SECONDS:
+                self._min_progress_deadline = now + extension_seconds
             self._search_seconds = min(self._search_seconds, REPLACEMENT_TIMEOUT_SECONDS - extension_seconds)
             self._slot_kept_until = -inf
         else:
-            self._paused_at, self._waited_seconds = now, now - self._get_progress_time()
-            self._needed_since = None
+            self._paused_at = now
             if expects_reader and not self._stream.next_offset:
                 self._slot_kept_until = now + _READER_CHANGE_SECONDS
             else:
@@ -152,11 +160,12 @@ class Handoff:
         if needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
 
-    def set_slot_priority(self, priority: Priority) -> None:
+    def set_slot_priority(self, priority: Priority, age_seconds: float, now: float) -> None:
+        """`age_seconds` is the time for which the stream has had `priority`, also at earlier leaders."""
         if priority != self._slot_priority and self._slot_kept_until == -inf:
-            self._slot_priority = priority
+            self._slot_priority, self._slot_priority_since = priority, now - age_seconds
             if self._primary:
-                self._primary.send_classify(priority)
+                self._primary.send_classify(priority, age_seconds)
 
     def handle_committed_assignment(self, now: float) -> None:
         assert self._primary is not None
@@ -285,15 +294,15 @@ class Handoff:
         if report.connection_number < known_number + (primary.condition == "lost"):
             return
         primary.apply_report(registry_id, report, now)
-        is_unread = self._needed_since is None and self._stream.has_lent_slot
+        is_unread = not self._wait.is_needed and self._stream.has_lent_slot
         if is_unread and report.condition == "lost" and self._is_loss_exempt_from_penalty(report):
             primary.assume_preemption()  # Without a reader the job had no claim to its slot, however it ended.
         if report.condition not in ("lost", "detached"):
-            needs_tokens = self._needed_since is not None
+            needs_tokens = self._wait.is_needed
             is_current = not self._is_committing and primary.synchronize_offset(report, now, needs_tokens=needs_tokens)
             grant = None
             if report.priority != self._slot_priority:
-                primary.send_classify(self._slot_priority)
+                primary.send_classify(self._slot_priority, now - self._slot_priority_since)
             # The grant follows the commands in their frame, so it is lost if they are, and the job reports again.
             if is_current and primary.condition == "healthy" and registry_id != self._context.outbox.local_id:
                 grant = self._context.grants.grant_renewal(registry_id, report.renewal_id, now)
@@ -336,19 +345,13 @@ class Handoff:
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         self._detach_jobs(lambda job: job.registry_id == process_id, now)
 
-    def handle_stall(self, now: float) -> None:
-        """This process did not run for a while, so every wait starts again."""
-        if self._needed_since is not None:
-            self._needed_since = now
-        for job in self._list_jobs():
-            job.handle_stall(now)
-
     def expire_leases(self, read_at: float, now: float) -> None:
         """Call it at least every 0.25 s while the stream gets no tokens."""
         local_id = self._context.outbox.local_id
-        expired_before = read_at - LEASE_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
+        max_seconds = LEASE_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
         self._detach_jobs(
-            lambda job: job.registry_id not in (local_id, None) and job.is_silent_since(expired_before), now
+            lambda job: job.registry_id not in (local_id, None) and job.measure_silent_seconds(read_at) > max_seconds,
+            now,
         )
 
     def _detach_jobs(self, is_unreachable: Callable[[JobProxy], bool], now: float) -> None:
@@ -365,6 +368,7 @@ class Handoff:
         """`seeker` gets the slots that a search finds."""
         candidates, primary = self._candidates, self._primary
         candidates.update_permit(now)
+        self._update_wait(now)
         if primary is None and (first_job := self._find_first_job_within_deadline(now)):
             return self._advance_first_job(first_job, now)
         self._record_new_tokens(now)
@@ -384,6 +388,10 @@ class Handoff:
             effect = self._replace_primary(seeker, state, rule.priority, now)
         self._schedule_checks(state, now, is_steady=is_steady)
         return effect if isinstance(effect, EndStream) else self._count_search_time(rule, now) or effect
+
+    def _update_wait(self, now: float) -> None:
+        if (uncounted_seconds := self._wait.update(now)) and self._primary:
+            self._primary.postpone_first_token(uncounted_seconds)
 
     def _pause_jobs(self, now: float) -> None:
         self.standby.stop()
@@ -419,7 +427,7 @@ class Handoff:
         if self._primary and state is State.FAILED:
             candidates.retry_primary(self._primary, now)
         if query := self._build_query(state, priority, now):
-            candidates.search_slot(seeker, query, self._primary, now)
+            candidates.search_slot(seeker, query, self._primary, self._wait.started_at, now)
         else:
             candidates.cancel_search()
         return None
@@ -431,19 +439,20 @@ class Handoff:
         self.deadline, self.quiet_until = inf, -inf
         if is_steady:
             if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:
-                self.quiet_until = self._get_progress_time() + _DETACHED_PROGRESS_TIMEOUT_SECONDS
+                self.quiet_until = self._wait.started_at + _DETACHED_PROGRESS_TIMEOUT_SECONDS
         elif candidates.is_active or state is State.DETACHED:
             self.deadline = now
 
     def _find_first_job_within_deadline(self, now: float) -> JobProxy | None:
         """Return the only job of an UNASSIGNED stream that no worker has failed, unless its answer is nearly due."""
         candidates = self._candidates
-        if self._needed_since is None or len(candidates.jobs) != 1 or candidates.attempts.awaits_progress:
+        if not self._wait.is_needed or len(candidates.jobs) != 1 or candidates.attempts.awaits_progress:
             return None
         [job] = candidates.jobs
         if not candidates.may_prepare:
             return None
-        return job if job.condition == "healthy" and not job.is_unanswered(now + _FIRST_ANSWER_WAIT_SECONDS) else None
+        has_time = job.measure_answer_seconds(now) >= _FIRST_ANSWER_WAIT_SECONDS
+        return job if job.condition == "healthy" and has_time else None
 
     def _advance_first_job(self, job: JobProxy, now: float) -> StartEpoch | None:
         """Nearly every stream starts like this, with nothing to compare, search for or time."""
@@ -459,31 +468,28 @@ class Handoff:
 
     def _get_state(self, now: float) -> State:
         primary = self._primary
-        if self._needed_since is None:
+        if not self._wait.is_needed:
             return State.PAUSED
         if primary is None:
             return State.UNASSIGNED
         if self._is_committing:
             return State.COMMITTING
         state = STATE_BY_CONDITION[primary.condition]
-        if state is State.DETACHED and now >= primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS / 2:
+        detached_seconds = primary.measure_condition_seconds(now) if state is State.DETACHED else 0.0
+        if detached_seconds >= REATTACHMENT_TIMEOUT_SECONDS / 2:
             # Most workers are back by now. Searching for all of a failed router's streams would swamp the fleet.
-            state = State.UNREACHABLE if now < primary.condition_since + REATTACHMENT_TIMEOUT_SECONDS else State.FAILED
-        progress_at = self._get_progress_time()
+            state = State.UNREACHABLE if detached_seconds < REATTACHMENT_TIMEOUT_SECONDS else State.FAILED
+        progress_at = self._wait.started_at
         has_detached = primary.detached_at >= progress_at
         deadline = progress_at + (_DETACHED_PROGRESS_TIMEOUT_SECONDS if has_detached else _PROGRESS_TIMEOUT_SECONDS)
         if not primary.has_written:
-            deadline = max(deadline, primary.deadline)
-        if now <= deadline:
+            deadline = max(deadline, now - primary.measure_overdue_seconds(now))
+        if now <= deadline or now < self._min_progress_deadline:
             return State.STARTING if state in (State.SERVING, State.SLOW) and not primary.has_written else state
         slowest_prefill_seconds = compute_prefill_work(self._stream.context_token_count) / MIN_PREFILL_TOKENS_PER_SECOND
         grace_seconds = _BLOCKED_GRACE_SECONDS + (0.0 if primary.has_written else slowest_prefill_seconds)
         is_responsive = state in (State.SERVING, State.SLOW, State.DEPARTING) and not has_detached
         return State.BLOCKED if is_responsive and now < deadline + grace_seconds else State.FAILED
-
-    def _get_progress_time(self) -> float:
-        assert self._needed_since is not None
-        return max(self._needed_since, self._stream.last_token_at or -inf)
 
     def _record_new_tokens(self, now: float) -> None:
         if self._stream.next_offset > self._reviewed_offset:
@@ -513,7 +519,7 @@ class Handoff:
         return self._is_token_late(now) or (attempts.awaits_progress and attempts.count_parallel_jobs() > 1)
 
     def _is_token_late(self, now: float) -> bool:
-        primary, progress_at = self._primary, self._get_progress_time()
+        primary, progress_at = self._primary, self._wait.started_at
         if now - progress_at <= _PROGRESS_TIMEOUT_SECONDS:
             return False
         prefill_seconds = compute_prefill_work(self._stream.context_token_count) / _USUAL_PREFILL_TOKENS_PER_SECOND
@@ -545,12 +551,12 @@ class Handoff:
         if not config.speculative_standby:
             return -inf
         if promotion is PromotionRule.AFTER_DELAY:
-            stalled_since = self._get_progress_time() if primary.has_written else primary.condition_since
+            stall_seconds = self._wait.seconds if primary.has_written else primary.measure_condition_seconds(now)
             factor = _LOSS_FENCE_FACTOR if self._context.directory.is_losing_workers(self._candidates.pool_key) else 1.0
             delay_seconds = factor * config.fence_delay_seconds
             if self._stream.request.is_priority:
                 delay_seconds = min(delay_seconds, config.priority_fence_delay_seconds)
-            return max(candidate.ready_at, stalled_since + delay_seconds)
+            return max(candidate.ready_at, now + delay_seconds - stall_seconds)
         return candidate.ready_at
 
     def _promote_candidate(self, successor: JobProxy, state: State, now: float) -> StartEpoch:
@@ -641,7 +647,8 @@ class Handoff:
         return self._may_count_arrive(now) or not candidates.is_search_exhausted(now)
 
     def _may_count_arrive(self, now: float) -> bool:
-        return self._primary is not None and now < self._primary.condition_since + _PROMPT_COUNT_TIMEOUT_SECONDS
+        primary = self._primary
+        return primary is not None and primary.measure_condition_seconds(now) < _PROMPT_COUNT_TIMEOUT_SECONDS
 
     def _get_search_stage(self, now: float) -> SearchStage:
         if not self._candidates.is_search_exhausted(now):
@@ -661,7 +668,7 @@ class Handoff:
 
         It counts more slowly while peers' answers take longer. See journal/bugs/slow-routers-interrupt-streams.md.
         """
-        if self._needed_since is None:
+        if not self._wait.is_needed:
             self._counted_at = None
             return None
         if (
@@ -681,7 +688,8 @@ class Handoff:
         self._counted_at = waited_seconds
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
             return None
-        if now < self._candidates.delayed_at + UNDELAYED_SEARCH_SECONDS:
+        is_delayed = now < self._candidates.delayed_at + UNDELAYED_SEARCH_SECONDS
+        if is_delayed and self._search_seconds < _MAX_DELAYED_SEARCH_SECONDS:
             return None
         # A leader that has lost its quorum steps down only later, and may be cut off from every free worker.
         is_expired = self._search_seconds - self._stream.get_quorum_silence_seconds() > REPLACEMENT_TIMEOUT_SECONDS

@@ -79,14 +79,21 @@ class FailureDetector:
         row.is_watched, worker.suspected_at = True, read_at
         self._jobs.publish_condition(now)
 
-    def restart_deadlines(self, now: float) -> None:
-        """Discard the measurements in progress, which include a time when this process did not run."""
+    def postpone_deadlines(self, stall_seconds: float, now: float) -> None:
+        """This process has stalled. The data plane compares monotonic times, so they are moved here.
+
+        The worker may be looking for another router. It gets the time for that once for each silence.
+        """
         row = self._worker.row
-        row.report_deadline = max(row.report_deadline, now + REATTACHMENT_TIMEOUT_SECONDS)
-        row.step_deadline = max(row.step_deadline, now + REATTACHMENT_TIMEOUT_SECONDS)
-        row.pings_valid_since = row.prefill_progress_at = now
+        if row.heard_at > row.pings_valid_since:  # That is the end of the previous stall.
+            row.report_deadline = max(row.report_deadline, now + REATTACHMENT_TIMEOUT_SECONDS)
+            row.step_deadline = max(row.step_deadline, now + REATTACHMENT_TIMEOUT_SECONDS)
+        else:
+            row.report_deadline += stall_seconds
+            row.step_deadline += stall_seconds
+        row.pings_valid_since, row.prefill_progress_at = now, min(row.prefill_progress_at + stall_seconds, now)
         for job in self._worker.jobs.values():
-            job.progress_at = now
+            job.progress_at, job.row.reviewed_offset = min(job.progress_at + stall_seconds, now), -1
 
     def check_worker(self, step_seconds: float | None, now: float) -> None:
         """End expired suspensions, and check each job's progress and the last period's time per decode step."""

@@ -38,12 +38,12 @@ class JobTable:
         if job.holds_slot:
             self.pool.add_job(job, worker)
 
-    def classify_job(self, job: Job, wallet_id: str, priority: Priority, now: float) -> None:
+    def classify_job(self, job: Job, wallet_id: str, priority: Priority, now: float, age_seconds: float = 0.0) -> None:
         if (wallet_id, priority) == (job.wallet_id, job.priority):
             return
         if job.holds_slot:
             self.pool.remove_job(job, self.worker)
-        job.wallet_id, job.priority, job.classified_at = wallet_id, priority, now
+        job.wallet_id, job.priority, job.classified_at = wallet_id, priority, now - age_seconds
         if job.holds_slot:
             self.pool.add_job(job, self.worker)
             self.worker.sort_prefills(now)
@@ -71,6 +71,8 @@ class JobTable:
         self.set_urgent(job, is_urgent=False)
         if job.is_prepared and not job.is_accepted:
             self.worker.record_withdrawal(job.receipt, self._context.clock.monotonic())
+        if job.is_prepared and job.is_prefilling:
+            self.worker.record_stopped_prefill(self._context.clock.monotonic())
         self.release_slot(job)
         del self.worker.jobs[job.receipt]
         self._context.leases.remove_lease(job.lease)

@@ -277,7 +277,7 @@ class WorkerRegistry:
             elif type(message) is RenewJob and message.writer_handle:
                 job.set_writer(sender_id, message.writer_handle)
             elif type(message) is ClassifyJob:
-                session.jobs.classify_job(job, message.wallet_id, message.priority, now)
+                session.jobs.classify_job(job, message.wallet_id, message.priority, now, message.age_seconds)
 
     def _record_timeout(self, report: ReportTimeout, now: float) -> None:
         def compute_unusable_share() -> float:
@@ -372,10 +372,10 @@ class WorkerRegistry:
         for session in self._guests.check_sessions(self.sessions, now):
             self.close_session(session, keeps_jobs=True)
 
-    def handle_stall(self, now: float) -> None:
-        """This process did not run for a while, so its workers' silence proves nothing."""
+    def handle_stall(self, stall_seconds: float, now: float) -> None:
+        """This process did not run for that long, so its workers' silence in that time proves nothing."""
         for session in self.sessions.values():
-            session.detector.restart_deadlines(now)
+            session.detector.postpone_deadlines(stall_seconds, now)
 
     def publish_conditions(self, now: float) -> None:
         for session in self.sessions.values():

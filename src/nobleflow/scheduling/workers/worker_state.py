@@ -186,6 +186,11 @@ class WorkerState:
         """A job was deleted before its acceptance arrived."""
         self._withdrawn_at[receipt] = now
 
+    def record_stopped_prefill(self, now: float) -> None:
+        """A job is about to leave the prefill queue. A chunk cannot be interrupted, and must not count as decoding."""
+        ends_at = now + self.estimates.round_trip_seconds + self.predict_chunk_seconds()
+        self.row.stopped_chunk_ends_at = max(self.row.stopped_chunk_ends_at, ends_at)
+
     def may_answer_earlier_job(self, receipt: str) -> bool:
         """Whether a new job for `receipt` could be credited with the acceptance and early tokens of a withdrawn one.
 

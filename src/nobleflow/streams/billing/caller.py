@@ -250,7 +250,7 @@ class Caller:
         return now >= deadline and self._apply_slot_event(SlotEvent.TIMEOUT_EXPIRED, now)
 
     def _record_absence(self, now: float, lost_at: float | None) -> Unread:
-        self._recorded_at, unread_seconds = now, self._compute_unread_seconds(now)
+        self._recorded_at, unread_seconds = now, self.compute_unread_seconds(now)
         self._recorded_unread_seconds = max(self._recorded_unread_seconds, unread_seconds)
         left_at = self._convert_to_unix_time(now if lost_at is None else lost_at)
         stream_index = self._state.opening.stream_index
@@ -258,7 +258,7 @@ class Caller:
             stream_index, self.awaits_cancellation, left_at, lost_at is not None, unread_seconds, self.is_undelivered
         )
 
-    def _compute_unread_seconds(self, now: float) -> float:
+    def compute_unread_seconds(self, now: float) -> float:
         is_absent = self.presence is ReaderPresence.ABSENT
         return self._inherited_unread_seconds + now - self._unread_since if is_absent else 0.0
 
@@ -274,6 +274,6 @@ class Caller:
         awaits_repeat = has_key and self.receipt_state is not ReceiptState.STREAMING_MISSED
         if lacks_receipt and not awaits_repeat and unread_seconds > REATTACHMENT_SECONDS:
             return "cancelled"
-        is_expired = self._compute_unread_seconds(now) > self._resume_window_seconds
+        is_expired = self.compute_unread_seconds(now) > self._resume_window_seconds
         has_waited = unread_seconds > min(self._resume_window_seconds, MIN_INHERITED_WINDOW_SECONDS)
         return "abandoned" if is_expired and has_waited else None

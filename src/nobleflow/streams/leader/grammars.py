@@ -142,6 +142,11 @@ class GrammarVerification:
         """No tick waits for an isolated process, whose grammars are slow."""
         return (process := self._processes.get(None)) is not None and bool(process.submissions)
 
+    def awaits_verdict(self, writer: WriterRow) -> bool:
+        """Return whether the stream's worker has sent runs that only this router keeps from its writer."""
+        row = self._matchers.table.get_row(writer.matcher_index)
+        return row.pending_run_count > 0 and row.epoch == writer.epoch
+
     def _find_stream(self, writer: WriterRow) -> _Stream:
         table = self._matchers.table
         return table.get_owner(table.get_row(writer.matcher_index).handle)
@@ -161,7 +166,7 @@ class GrammarVerification:
         if process := stream.process:
             del process.streams[stream.row.matcher_id]
             process.closed_ids.append(stream.row.matcher_id)
-            stream.process, stream.row.matcher_id = None, 0
+            stream.process, stream.row.matcher_id, stream.row.pending_run_count = None, 0, 0
             if not (process.streams or process.is_shared):
                 self._remove_process(process)
 

@@ -109,7 +109,7 @@ class StreamLeader:
         if 0 < reserved_token_count < max_tokens:
             self._reservation = PartialReservation(context.ledger, state.opening, reserved_token_count)
             self._writer.set_reserved_end(self._reservation.token_count)
-        self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row), now)
+        self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row, context.grammars), now)
         self.standby = self._handoff.standby
         self._waiting_queries: dict[int, tuple[ProcessId, Query]] = {}
         """By request id, those that wait for a proposed END or UNREAD."""
@@ -142,7 +142,7 @@ class StreamLeader:
         if phase is Phase.SETTLING or previous_phase is Phase.SETTLING:
             self._context.metrics.count_pending_settlement(1 if phase is Phase.SETTLING else -1)
         if phase is Phase.JOURNALING or previous_phase is Phase.JOURNALING:
-            self._writer.set_enabled(phase is Phase.JOURNALING, now)
+            self._writer.set_enabled(phase is Phase.JOURNALING)
             expects_reader = self._caller.slot_state is SlotState.HELD_FOR_SUCCESSOR
             self._handoff.set_needs_tokens(phase is Phase.JOURNALING, now, expects_reader=expects_reader)
             self.advance_handoff(now)
@@ -267,7 +267,8 @@ class StreamLeader:
         """The periodic round selects streams by their rows. Call it whenever a check may have become due earlier."""
         handoff, subscriptions = self._handoff, self._subscriptions
         is_polled = subscriptions.has_leases or self._reservation is not None
-        quiet_until = handoff.quiet_until if subscriptions.vocabulary and not is_polled else -inf
+        may_await_verdict = self._writer.row.matcher_index != 0
+        quiet_until = handoff.quiet_until if subscriptions.vocabulary and not (is_polled or may_await_verdict) else -inf
         self._writer.schedule_checks(quiet_until, may_have_timeouts=handoff.has_timeouts or is_polled)
 
     def _load_vocabulary(self) -> bool:
@@ -563,8 +564,10 @@ class StreamLeader:
             self._reported_epoch = 0
         if is_preemptible != was_preemptible:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if is_preemptible else -1)
-        is_lent = is_preemptible and self.state.has_lent_slot
-        self._handoff.set_slot_priority(Priority.UNREAD if is_lent else Priority.HANDOFF)
+        if is_preemptible and self.state.has_lent_slot:
+            self._handoff.set_slot_priority(Priority.UNREAD, caller.compute_unread_seconds(now), now)
+        else:
+            self._handoff.set_slot_priority(Priority.HANDOFF, 0.0, now)
         is_billed = caller.slot_state is SlotState.BILLED and not (self._reservation and self._writer.awaits_credits)
         self._apply_event(Event.CONSUMER_PRESENT if is_billed else Event.CONSUMER_ABSENT, now)
 
@@ -654,10 +657,6 @@ class StreamLeader:
         if self._handoff.has_job_at(process_id):
             self._handoff.handle_link_reset(process_id, now)
             self.advance_handoff(now)
-
-    def handle_stall(self, now: float) -> None:
-        self._segment.record_leader_stall()
-        self._handoff.handle_stall(now)
 
     def handle_writer_event(self, event: WriterEvent, finish_code: int, now: float) -> None:
         if event == WriterEvent.GAP:

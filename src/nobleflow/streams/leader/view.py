@@ -7,19 +7,21 @@ from nobleflow.dataplane.writers import WriterRow
 from nobleflow.protocol.streams import Assignment
 from nobleflow.protocol.worker import is_long_request
 from nobleflow.streams.leader.context import RecordSink
+from nobleflow.streams.leader.grammars import GrammarVerification
 from nobleflow.streams.state import StreamState
 
 
 class StreamView:
     """Implements ManagedStream. It is valid until the writer's row is released."""
 
-    __slots__ = ("_has_long_request", "_segment", "_state", "receipt", "request", "row")
+    __slots__ = ("_grammars", "_has_long_request", "_segment", "_state", "receipt", "request", "row")
 
     max_tokens = RowField[int]()
     next_offset = RowField[int]()
     last_token_at = RowField[float]()
 
-    def __init__(self, segment: RecordSink, state: StreamState, row: WriterRow) -> None:
+    def __init__(self, segment: RecordSink, state: StreamState, row: WriterRow, grammars: GrammarVerification) -> None:
+        self._grammars = grammars
         self._segment = segment
         self._state = state
         self._has_long_request: bool | None = None
@@ -30,6 +32,10 @@ class StreamView:
     @property
     def writer_handle(self) -> int:
         return self.row.handle
+
+    @property
+    def awaits_verdict(self) -> bool:
+        return self.row.matcher_index != 0 and self._grammars.awaits_verdict(self.row)
 
     @property
     def has_long_request(self) -> bool:

@@ -127,10 +127,7 @@ class StreamWriter:
     def set_awaits_proof(self, awaits_proof: bool) -> None:
         self.row.awaits_proof = awaits_proof
 
-    def set_enabled(self, is_enabled: bool, now: float) -> None:
-        """The time without a reader is not a stall."""
-        if is_enabled and self.row.next_offset:
-            self.row.last_token_at = now
+    def set_enabled(self, is_enabled: bool) -> None:
         self._is_enabled = is_enabled
         self._update_row()
 
