@@ -20,6 +20,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Readers after a pause](verification-after-pauses.md) | Noticing a close after 0.1 s without feeding an overload |
 | [Keyless retries](retry-refunds.md) | A new answer and a refund, instead of guessing which call a retry repeats |
 | [Prices and limits](prices-and-limits.md) | Prices, the limits of keys, reservations in steps, and a usage report from the receipts |
+| [Postponed deadlines](postponed-deadlines.md) | A clock that stands still during stalls, and one measure of a stream's wait |
 | [Handoff policies](handoff-policies.md) | Shorter stalls against volunteers' pay |
 | [Warm standbys](warm-standbys.md) | Work before a failure, to stall for less than a prefill |
 | [The cost of standbys](standby-cost.md) | What standbys cost other streams |

@@ -99,7 +99,7 @@ def test_fenced_writer_stays_closed_when_it_is_enabled_again():
     assert writer.row.is_open
 
     writer.evaluate_event(WriterEvent.STOP_STRING, 0)
-    writer.set_enabled(True, 0.0)
+    writer.set_enabled(True)
 
     assert not writer.row.is_open
 
