@@ -32,6 +32,7 @@ from nobleflow.ledger.node.server_config import (
     build_dsn,
     build_postgres_parameters,
 )
+from nobleflow.ledger.node.wal_segments import complete_first_segment
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import replace_file, sync_path
 
@@ -140,6 +141,7 @@ class LocalDatabase:
         if reason := self.find_refusal_reason():
             raise ServerError(reason)
         self.reset_volatile_files()
+        await asyncio.to_thread(complete_first_segment, self._directory, await self.read_segment_bytes())
         label_file = self._directory / "backup_label"
         if label_file.exists() and f"LABEL: {CLONE_LABEL}\n" not in label_file.read_text():
             self._accept_single_copy()
@@ -189,14 +191,24 @@ class LocalDatabase:
 
     async def read_replay_limits(self) -> dict[str, str]:
         """Return the limits of the primary that wrote the WAL, or this node's own where they are higher."""
-        control_text, errors = await self._launcher.run_short_tool([self._binaries / "pg_controldata", self._directory])
-        if not control_text:
-            raise ServerError(errors)
-        settings = dict(re.findall(r"^(\w+) setting: +(\d+)$", control_text, re.MULTILINE))
+        settings = dict(re.findall(r"^(\w+) setting: +(\d+)$", await self._read_control_data(), re.MULTILINE))
         return {
             name: str(max(int(settings.get(control_name, 0)), int(self._config.postgres_parameters.get(name, default))))
             for name, (control_name, default) in REPLAY_LIMITS.items()
         }
+
+    async def read_segment_bytes(self) -> int:
+        """A restored backup may have another size of WAL segments than the default."""
+        match = re.search(r"^Bytes per WAL segment: +([1-9]\d*)$", await self._read_control_data(), re.MULTILINE)
+        if not match:
+            raise ServerError(f"the pg_control of directory={self._directory} has no size of the WAL segments")
+        return int(match[1])
+
+    async def _read_control_data(self) -> str:
+        control_text, errors = await self._launcher.run_short_tool([self._binaries / "pg_controldata", self._directory])
+        if not control_text:
+            raise ServerError(errors)
+        return control_text
 
     async def _identify_system(self) -> str:
         """Retry briefly: the postmaster starts to accept connections shortly after recovery has become consistent."""

@@ -8,6 +8,7 @@ An elected primary numbers its timeline by its term, so that an abandoned promot
 one, not even in a WAL archive. PostgreSQL takes the first number without a history file, so empty files fill the gap.
 """
 
+import itertools
 import os
 import sys
 from pathlib import Path
@@ -124,7 +125,7 @@ def is_directory_empty(directory: Path) -> bool:
 def record_promotion(directory: Path, *, is_restore: bool, id_prefix: str = "") -> str:
     """Give the next timeline an id, and return it. PostgreSQL starts its history file with a copy of the parent's."""
     path = max(list_history_files(directory), default=directory / "pg_wal/00000001.history")
-    _create_file(path)
+    create_server_file(path)
     promotion_id = id_prefix + token_hex(8)
     comment = f"{_PROMOTION_PREFIX}{promotion_id}{_RESTORE_SUFFIX if is_restore else ''}\n"
     replace_file(path, (path.read_text() + comment).encode())
@@ -133,14 +134,32 @@ def record_promotion(directory: Path, *, is_restore: bool, id_prefix: str = "") 
 
 def prepare_term(directory: Path, term: int, *, is_restore: bool) -> str:
     """Make the next promotion begin the timeline numbered `term`, and return its id."""
-    for number in range(read_history(directory)[-1].number + 1, term):
-        _create_file(directory / f"pg_wal/{number:08X}.history")
+    for number in _create_placeholders(directory, term):
         # A recovery from the WAL archive also stops at the first missing number.
-        _create_file(directory / f"pg_wal/archive_status/{number:08X}.history.ready")
+        create_server_file(directory / f"pg_wal/archive_status/{number:08X}.history.ready")
     return record_promotion(directory, is_restore=is_restore, id_prefix=_ELECTION_PREFIX)
 
 
-def _create_file(path: Path) -> None:
+def write_history(directory: Path, history: History) -> None:
+    """Write the file of a timeline that is later than any of the database, as the inverse of `parse_history`."""
+    text = ""
+    for parent, child in itertools.pairwise(history):
+        if child.promotion_id:
+            text += f"{_PROMOTION_PREFIX}{child.promotion_id}{_RESTORE_SUFFIX if child.is_restore else ''}\n"
+        text += f"{parent.number}\t{format_wal_position(child.start_position)}\tno recovery target specified\n"
+    _create_placeholders(directory, history[-1].number)
+    create_server_file(path := directory / f"pg_wal/{history[-1].number:08X}.history")
+    replace_file(path, text.encode())
+
+
+def _create_placeholders(directory: Path, timeline_number: int) -> range:
+    """Return their numbers, which are those between the newest timeline and `timeline_number`."""
+    for number in (numbers := range(read_history(directory)[-1].number + 1, timeline_number)):
+        create_server_file(directory / f"pg_wal/{number:08X}.history")
+    return numbers
+
+
+def create_server_file(path: Path) -> None:
     """The server may run as another user than the node."""
     path.touch(0o600)
     os.chown(path, path.parent.stat().st_uid, -1)

@@ -34,6 +34,7 @@ from nobleflow.ledger.node.server_config import (
     build_postgres_parameters,
     write_postgres_configuration,
 )
+from nobleflow.ledger.node.wal_segments import create_first_segment, may_skip_first_segment
 
 _POLL_INTERVAL_SECONDS = 0.003
 _MAX_POLL_INTERVAL_SECONDS = 0.2
@@ -84,11 +85,13 @@ class PostgresServer:
         self._process: Process | None = None
         self._connection: asyncpg.Connection | None = None
         self._parameters: dict[str, str] = {}
+        self._segment_bytes = 0
         self._verified_histories: tuple[History, ...] = ()
 
     async def start(self) -> ReadableCopy:
-        """The database's newest history file must be that of the timeline on which its WAL ends."""
+        """The result is right only if the newest history file is that of the timeline on which the WAL ends."""
         self._database.reset_volatile_files()
+        self._segment_bytes = await self._database.read_segment_bytes()
         self._parameters = (
             build_postgres_parameters(self._config, self._tls) | await self._database.read_replay_limits()
         )
@@ -127,9 +130,14 @@ class PostgresServer:
             async with asyncio.timeout(_CHECKPOINT_TIMEOUT_SECONDS):
                 await self._fetch_row("CHECKPOINT")
 
-    async def attach(self, primary: Member, history: History) -> None:
-        """The caller must have verified that the local WAL is a prefix of `history`."""
-        self._verified_histories = read_history(self._directory), history
+    async def attach(self, primary: Member, history: History, own_copy: ReadableCopy) -> None:
+        """The caller must have verified that `own_copy`, the local WAL, is a prefix of `history`."""
+        self._verified_histories = own_copy.history, history
+        if may_skip_first_segment(self._directory, self._segment_bytes, own_copy, history):
+            logger.warning("restarting the server to discard an incomplete record at the end of a WAL segment")
+            await self.stop()
+            create_first_segment(self._directory, self._segment_bytes, history[: len(own_copy.history) + 1])
+            await self.start()
         self._receiver_authorities.unlink(missing_ok=True)
         self._receiver_authorities.symlink_to(self._tls.authorities)
         options = _RECEIVER_OPTIONS | {

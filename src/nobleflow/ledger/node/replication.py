@@ -251,13 +251,15 @@ class Replication:
             self._start_clone(name, primary, reasons.get(type(own.copy), "the standby has diverged"))
 
     async def _attach_server(self, name: str, primary: ReadableCopy) -> None:
+        own_copy = self._exchange.voter.copy
+        assert isinstance(own_copy, ReadableCopy), own_copy
         self._begin_change()
         self._has_served = True
         self._config.single_copy_file.unlink(missing_ok=True)
         self._enter_role(StandbyRole(self._exchange, self._server, self._stall_detector, name, primary.timeline))
         member = self._exchange.links[name].member
         logger.info("following the primary", extra={"primary": member.service_address, "term": primary.timeline})
-        await self._server.attach(member, primary.history)
+        await self._server.attach(member, primary.history, own_copy)
 
     async def _run_standby_step(self, role: StandbyRole) -> None:
         await role.run_step()
