@@ -10,6 +10,7 @@ from itertools import islice
 
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import UndoLog
+from nobleflow.ledger.log.replay_check import list_replay_violations, restore_revocations
 from nobleflow.ledger.log.reports import list_partition_times, list_receipt_pages, scan_records, scan_table_records
 from nobleflow.ledger.log.reversal_check import list_excess_reversals
 from nobleflow.ledger.log.storage import LogStorage
@@ -154,6 +155,8 @@ async def audit_log(log: LogStorage) -> AuditReport:
         overdrawn_worker_ids=sorted(key for key, amount in withdrawn.items() if amount > earned[key]),
         budget_rows=budget_rows,
         receipt_violations=[
+            *await list_replay_violations(log),
+            *await restore_revocations(log),
             *first_pass.price_violations,
             *await list_excess_refunds(log, log.read_records),
             *await list_excess_reversals(log, last_sequence),

@@ -39,6 +39,13 @@ Rows = dict[bytes, bytes]
 _RowT = TypeVar("_RowT")
 
 
+class IncompleteLogError(StorageUnavailableError):
+    def __init__(self, message: str, sequence: int) -> None:
+        """The missing or damaged batch has at least this `sequence`."""
+        super().__init__(message)
+        self.sequence = sequence
+
+
 class RowChanges(msgspec.Struct, array_like=True):
     """The page name, the key and the value of each row. Each field is the data of `Items`."""
 
@@ -97,6 +104,8 @@ class UndoLog:
     values: dict[bytes, dict[bytes, bytes | None]] = field(default_factory=dict)
     """By page and key. None stands for a row that did not exist."""
     is_complete: bool = True
+    head: LogHead = field(default_factory=LogHead)
+    """Of the cache at that time."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -125,6 +134,14 @@ class PageCache:
         self._clean_row_count = self._log_bytes = self._max_stored_sequence = self._new_page_count = 0
         self._flush_credit = 0.0
         self._invalidate_undo_logs()
+
+    def count_bytes(self) -> int:
+        return self._rows.count_bytes()
+
+    def get_first_kept_sequence(self) -> int:
+        """No batch up to `head` has deleted this one or a later one."""
+        dirty_sequences = (page.dirty_sequence for page in self._dirty_pages.values())
+        return next(dirty_sequences, self.head.sequence) - SPARE_BATCH_COUNT
 
     def list_dirty_names(self, low: bytes, high: bytes) -> list[bytes]:
         return [name for name in self._dirty_pages if low <= name < high]
@@ -168,10 +185,8 @@ class PageCache:
                 self.source_head = self.tree.head
             for name in chunk:
                 sequence, payload = stored_pages.get(name, (0, b""))
-                self._rows.load_page(name, decompress_page(payload))
-                self.pages[name] = _Page(sequence)
+                self._add_page(name, sequence, payload)
                 self._max_stored_sequence = max(self._max_stored_sequence, sequence)
-                self._mark_clean(name)
 
     def follow_log(self, head: LogHead) -> Steps[None]:
         """Replay the log at least up to `head`, which is the database's."""
@@ -194,7 +209,7 @@ class PageCache:
                 # The database is a restored one, or it has deleted the batches that this service has missed.
                 self.discard_pages()
                 if has_started_over:
-                    raise StorageUnavailableError(f"the ledger's log is incomplete after {first_sequence=}")
+                    raise IncompleteLogError(f"the ledger's log is incomplete after {first_sequence=}", first_sequence)
 
     def prepare_batch(self, batch: Batch) -> Steps[PreparedBatch]:
         """Complete `batch`, and return what to store. The pages that it changes must be loaded."""
@@ -276,19 +291,18 @@ class PageCache:
             self._invalidate_undo_logs()
             if name in pages:
                 self._remove_page(name)
-        for undo_log in self.undo_logs:
-            self._record_old_values(undo_log, batch.puts, sequence)
         for changes, is_append in (batch.puts, False), (batch.appends, True):
             names, keys, values = changes.list_columns()
             if names:
+                for undo_log in self.undo_logs:
+                    self._record_old_values(undo_log, names, keys, sequence)
                 mark_dirty = partial(self._mark_dirty, sequence=sequence)
                 self._rows.write_rows(names, keys, values, is_append=is_append, accept_page=mark_dirty)
         self.head = head
         self.tree.first_listed_sequence = self.tree.first_listed_sequence or batch.first_listed_sequence
         self._log_bytes += byte_count + BATCH_COST_BYTES
 
-    def _record_old_values(self, undo_log: UndoLog, puts: RowChanges, sequence: int) -> None:
-        names, keys, _ = puts.list_columns()
+    def _record_old_values(self, undo_log: UndoLog, names: Items, keys: Items, sequence: int) -> None:
         for name, key, value in zip(names, keys, self._rows.read_values(names, keys), strict=True):
             if name.startswith(undo_log.prefixes):
                 undo_log.is_complete &= self.pages[name].stored_sequence < sequence
@@ -315,6 +329,11 @@ class PageCache:
         del self._clean_times[name]
         self._clean_row_count -= self._rows.count_rows(name) + _PAGE_COST_ROWS
 
+    def _add_page(self, name: bytes, stored_sequence: int, payload: bytes) -> None:
+        self._rows.load_page(name, decompress_page(payload))
+        self.pages[name] = _Page(stored_sequence)
+        self._mark_clean(name)
+
     def _remove_page(self, name: bytes) -> None:
         if not self._dirty_pages.pop(name, None):
             self._unmark_clean(name)
@@ -333,5 +352,5 @@ def decode_page(content: bytes | bytearray) -> Rows:
 def _read_batch(sequence: int, digest: bytes, payload: bytes) -> tuple[Batch, int]:
     """Also return its length before compression."""
     if hashlib.sha256(payload).digest() != digest:
-        raise StorageUnavailableError(f"both copies of the batch with {sequence=} are damaged; restore a backup")
+        raise IncompleteLogError(f"both copies of the batch with {sequence=} are damaged; restore a backup", sequence)
     return _decode_batch(content := decompress_payload(payload)), len(content)

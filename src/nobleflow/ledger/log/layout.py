@@ -39,6 +39,7 @@ WALLET_PREFIX, API_KEY_PREFIX, EARNINGS_PREFIX, RECEIPT_PREFIX, LIST_PREFIX = b"
 USAGE_PREFIX = b"u"
 """The names of the last three continue with a time, by which the storages delete a partition's pages."""
 AUDIT_PREFIX = b"d"
+REVOCATION_PREFIX = b"v"
 
 RECEIPTS_PER_PAGE = 256
 FINGERPRINT_BYTES, KEY_ENTRY_BYTES, LIST_ENTRY_BYTES = 7, 16, 12
@@ -137,7 +138,7 @@ def locate_audited_pay(worker_ids: Iterable[str]) -> Locations:
 
 def locate_revocations(subjects: Iterable[str]) -> Locations:
     """The table `revocations` has the same subjects. These rows spare each reservation two queries."""
-    return _locate_by_hash(b"v", 1 << 6, subjects)
+    return _locate_by_hash(REVOCATION_PREFIX, 1 << 6, subjects)
 
 
 def locate_retry_marks(groups: Iterable[CallGroup]) -> Locations:

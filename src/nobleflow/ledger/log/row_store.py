@@ -55,6 +55,9 @@ class RowStore:
     def count_rows(self, name: bytes) -> int:
         return int(self._buffers[name][ROW_COUNT])
 
+    def count_bytes(self) -> int:
+        return sum(buffer.nbytes for buffer in self._buffers.values())
+
     def has_pages(self, names: Sequence[bytes]) -> bool:
         return self._find_entries(names) is not None
 

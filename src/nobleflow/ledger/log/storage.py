@@ -71,6 +71,11 @@ class LogStorage:
         return self.tables.is_new
 
     @property
+    def cache(self) -> PageCache:
+        """Only this storage may change it."""
+        return self._cache
+
+    @property
     def is_replaying(self) -> bool:
         """Whether it is filling an empty cache."""
         return self._follow_discard_count not in (None, self._cache.discard_count)
@@ -140,6 +145,16 @@ class LogStorage:
 
     async def read_snapshot(self, *queries: Query) -> list[Sequence[Row]]:
         return await self.tables.read_snapshot(*queries)
+
+    async def read_pages(self, keys: StateKeys) -> LedgerState:
+        """Load the stored pages of `keys` for a scan."""
+        assert keys.log is not None
+        selection = "SELECT name, sequence, payload FROM pages WHERE true"
+        query = build_filtered_query(selection, {"name IN": tuple(keys.log.page_names)}, "name")
+        head_rows, rows = await self.read_snapshot(Query(SELECT_LOG_HEAD), query)
+        await self.yield_to_writer()
+        head = LogHead(*head_rows[0]) if head_rows else LogHead()
+        return LedgerState(log=LogRows(head, {name: (sequence, payload) for name, sequence, payload in rows}))
 
     async def yield_to_writer(self) -> None:
         """A scan calls it between its steps, so that none runs between those of a transaction."""
@@ -213,6 +228,7 @@ class LogStorage:
                         await self._follow_log()
                         head_rows, (row,) = await self.read_snapshot(Query(SELECT_LOG_HEAD), query)
                         if [LogHead(*head) for head in head_rows] == [self._cache.head]:
+                            undo_log.head = self._cache.head
                             self._cache.undo_logs.add(undo_log)
                             break
                 yield undo_log, row
@@ -242,16 +258,7 @@ class LogStorage:
         return (await self.read_snapshot(query))[0]
 
     async def _read_tree(self, steps: Callable[[PageTree], Steps[OutcomeT]]) -> OutcomeT:
-        async def load_state(keys: StateKeys) -> LedgerState:
-            assert keys.log is not None
-            selection = "SELECT name, sequence, payload FROM pages WHERE true"
-            query = build_filtered_query(selection, {"name IN": tuple(keys.log.page_names)}, "name")
-            head_rows, rows = await self.read_snapshot(Query(SELECT_LOG_HEAD), query)
-            await self.yield_to_writer()
-            head = LogHead(*head_rows[0]) if head_rows else LogHead()
-            return LedgerState(log=LogRows(head, {name: (sequence, payload) for name, sequence, payload in rows}))
-
-        return await run_steps(steps(PageTree(self.damage, self._cache.tree.first_listed_sequence)), load_state)
+        return await run_steps(steps(PageTree(self.damage, self._cache.tree.first_listed_sequence)), self.read_pages)
 
     async def _start_log(self) -> None:
         if self._starts_log and not self.tables.has_log and self.cluster_version >= LOG_CLUSTER_VERSION:
