@@ -61,6 +61,7 @@ async def test_revocation_that_its_page_has_lost_is_reported_and_restored(databa
 async def test_replay_equals_the_memory_while_the_service_stores_pages(database, start_service, monkeypatch):
     for name, value in {"MIN_LOG_BYTES": 20_000, "MAX_CLEAN_ROWS": 100, "PAGE_COST_BYTES": 100}.items():
         monkeypatch.setattr(cache, name, value)
+    monkeypatch.setattr(cache, "SPARE_BATCH_COUNT", 0)
     monkeypatch.setattr(replay_check, "MAX_PASS_BYTES", 50_000)
     service, random = await start_log(start_service, database), Random(0)
     await service.commit(protocol.CreateWallets(wallet_ids := [f"wallet-{index}" for index in range(50)], 10**6))

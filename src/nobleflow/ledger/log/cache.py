@@ -5,6 +5,7 @@ and each batch also stores the pages that have waited longest. So the log stays 
 """
 
 import hashlib
+import sys
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
@@ -104,8 +105,6 @@ class UndoLog:
     values: dict[bytes, dict[bytes, bytes | None]] = field(default_factory=dict)
     """By page and key. None stands for a row that did not exist."""
     is_complete: bool = True
-    head: LogHead = field(default_factory=LogHead)
-    """Of the cache at that time."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -119,6 +118,8 @@ class PageCache:
     def __init__(self, damage: DamageRecord) -> None:
         self._damage = damage
         self.undo_logs: set[UndoLog] = set()
+        self.pinned_sequence = sys.maxsize
+        """No batch of this cache deletes this one or a later one."""
         self.discard_count = 0
         self.discard_pages()
 
@@ -229,7 +230,7 @@ class PageCache:
         tree_changes = yield from self.tree.prepare_changes(self.head, pages)
         payload = compress_payload(batch_content := _encode(batch))
         row = sequence, hashlib.sha256(payload).digest(), payload
-        first_kept_sequence = batch.first_sequence - SPARE_BATCH_COUNT
+        first_kept_sequence = min(batch.first_sequence - SPARE_BATCH_COUNT, self.pinned_sequence)
         changes = LogChanges(row, pages + tree_changes.pages, tree_changes.deleted_names, first_kept_sequence)
         return PreparedBatch(batch, changes, tree_changes, len(batch_content), credit)
 

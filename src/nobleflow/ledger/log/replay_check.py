@@ -71,7 +71,7 @@ async def list_replay_violations(log: LogStorage) -> list[str]:
     except IncompleteLogError as error:
         await log.synchronize_cache()
         if error.sequence < log.cache.get_first_kept_sequence():
-            raise  # The writer may have deleted that batch meanwhile.
+            raise  # Another service may have deleted that batch meanwhile.
         violations.append(f"a service that starts now cannot replay the log: {error}")
     return violations[:MAX_REPORTED_ACCOUNTS]
 
@@ -79,8 +79,13 @@ async def list_replay_violations(log: LogStorage) -> list[str]:
 async def _compare_shard(log: LogStorage, replay: _ShardCache) -> list[str]:
     violations = []
     async with log.open_snapshot((b"",), Query("SELECT 1")) as (undo_log, _):
-        cached_names, load_state = list(log.cache.pages), _LogReader(log, undo_log.head).load_state
-        await run_steps(replay.follow_log(undo_log.head), load_state)
+        cache = log.cache
+        cached_names, load_state = list(cache.pages), _LogReader(log, cache.head).load_state
+        cache.pinned_sequence = cache.get_first_kept_sequence()
+        try:
+            await run_steps(replay.follow_log(cache.head), load_state)
+        finally:
+            cache.pinned_sequence = sys.maxsize
         names = sorted(replay.select_names([*cached_names, *replay.pages]))
         for index in range(0, len(names), LOAD_PAGE_COUNT):
             await run_steps(replay.load_pages(chunk := names[index : index + LOAD_PAGE_COUNT]), load_state)

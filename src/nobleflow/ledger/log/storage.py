@@ -72,7 +72,7 @@ class LogStorage:
 
     @property
     def cache(self) -> PageCache:
-        """Only this storage may change it."""
+        """Only this storage may change its rows."""
         return self._cache
 
     @property
@@ -219,7 +219,10 @@ class LogStorage:
 
     @asynccontextmanager
     async def open_snapshot(self, prefixes: tuple[bytes, ...], query: Query) -> AsyncIterator[tuple[UndoLog, Row]]:
-        """Yield an undo log of the pages with `prefixes`, and the row that the brief `query` had at its start."""
+        """Yield an undo log of the pages with `prefixes`, and the row that the brief `query` had at its start.
+
+        That is the cache's state until the block first awaits. There is one snapshot at a time.
+        """
         undo_log = UndoLog(prefixes)
         async with self.retention_lock:
             try:
@@ -228,7 +231,6 @@ class LogStorage:
                         await self._follow_log()
                         head_rows, (row,) = await self.read_snapshot(Query(SELECT_LOG_HEAD), query)
                         if [LogHead(*head) for head in head_rows] == [self._cache.head]:
-                            undo_log.head = self._cache.head
                             self._cache.undo_logs.add(undo_log)
                             break
                 yield undo_log, row
