@@ -40,11 +40,13 @@ _FRAGMENTS = [
 ]
 
 
-def write_random_answer(grammar: str, random: Random) -> bytes:
+def write_random_answer(grammar: str, random: Random, other_fragments=()) -> bytes:
     """It prefers the markers and delimiters that could mislead a parser. The byte 255 is the control token."""
     matcher, answer = create_matcher(grammar), b""
     while (allowed := list_allowed_bytes(matcher)) and not (matcher.is_accepting() and random.random() < 0.15):
-        fragments = [item for item in _FRAGMENTS if matcher.validate_tokens(list(item)) == len(item)]
+        fragments = [
+            item for item in (*_FRAGMENTS, *other_fragments) if matcher.validate_tokens(list(item)) == len(item)
+        ]
         if len(answer) > 150:  # Values could otherwise nest without end.
             fragments = [item for item in fragments if item[0] not in b"{[,"]
         data = random.choice(fragments) if fragments and random.random() < 0.9 else bytes([random.choice(allowed)])

@@ -14,7 +14,7 @@ from nobleflow.grammar.messages import CompileGrammar, SchemaSource
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.generation import ChatMessage, ModelConfig
 from nobleflow.protocol.reasoning import ReasoningFormat
-from nobleflow.protocol.tools import ToolFormat
+from nobleflow.protocol.tools import TOOL_NAME_PATTERN, ToolFormat
 
 MAX_TOOL_COUNT = 128
 MAX_CALL_COUNT = 4096
@@ -27,8 +27,11 @@ JsonSchema = Annotated[Raw, Meta(extra_json_schema={"type": ["object", "null"]})
 _NULL = Raw(b"null")
 _ANY_OBJECT = b'{"type":"object"}'
 _NO_PARAMETERS = b'{"type":"object","properties":{},"additionalProperties":false}'
-_TOOL_NAME = re.compile(r"[A-Za-z0-9_.:-]{1,128}")
-"""It needs no escaping in JSON."""
+_TOOL_NAME = re.compile(TOOL_NAME_PATTERN)
+_STRICT_HASH_CLUSTER_VERSION = 3
+"""A repeat that reaches an earlier router must get the same hash."""
+_NAMED_TRIGGER_CLUSTER_VERSION = 3
+"""An earlier router ignores `trigger_includes_name`, and would take text for a call."""
 _TEMPLATE_CALL_ID = re.compile(r"[A-Za-z0-9]{9}")
 
 
@@ -78,24 +81,45 @@ class CallFormat(Struct, array_like=True, frozen=True):
     tool_format: ToolFormat
     has_free_text: bool
     """Otherwise any text that is no call is JSON, whose strings may contain the trigger."""
+    is_required: bool = False
+    trigger_includes_name: bool = False
+    """As in CallOptions. Since cluster version 3."""
 
 
 class Constraints:
     """It depends on the request alone until `apply_model`."""
 
-    def __init__(self, options: ToolOptions, output_format: OutputFormat | None, format_parameter: str) -> None:
+    def __init__(
+        self, options: ToolOptions, output_format: OutputFormat | None, format_parameter: str, cluster_version: int
+    ) -> None:
+        self._cluster_version = cluster_version
         self.schema = _get_schema(output_format, format_parameter)
         self.tools = [] if options.tool_choice == "none" else options.tools or []
         _check_tool_count(self.tools, "tools")
         self.is_call_required, self._allowed_names = _parse_tool_choice(options.tool_choice)
         self.allows_parallel_calls = options.parallel_tool_calls is not False
+        self._is_function_forced = (
+            isinstance(options.tool_choice, ToolChoice) and options.tool_choice.type == "function"
+        )
         if self.is_call_required and not self.tools:
             raise RequestError("invalid", "tool_choice requires a call, but tools is empty", "tool_choice")
         self._functions = [tool.function or tool for tool in self.tools]
         self._parameters = [_minify_schema(function.parameters) or _NO_PARAMETERS for function in self._functions]
 
     def list_hashed_fields(self) -> list[object]:
-        return [self.schema, self._list_tools(), self.is_call_required, self._allowed_names, self.allows_parallel_calls]
+        fields = [
+            self.schema,
+            self._list_tools(),
+            self.is_call_required,
+            self._allowed_names,
+            self.allows_parallel_calls,
+        ]
+        strict_names = [function.name for function in self._functions if function.strict]
+        return (
+            [*fields, strict_names]
+            if strict_names and self._cluster_version >= _STRICT_HASH_CLUSTER_VERSION
+            else [*fields]
+        )
 
     def apply_model(self, model: ModelConfig, reasoning: ReasoningFormat | None) -> CompileGrammar | None:
         """Return None if the answer is free text. Raise RequestError unless `model` can follow the request."""
@@ -114,9 +138,25 @@ class Constraints:
             for index, (tool, text) in enumerate(zip(self._functions, self._parameters, strict=True))
         )
         tool_format = model.tool_format if self.tools else None
-        return CompileGrammar(
-            self.schema, sources, tool_format, self.is_call_required, self.allows_parallel_calls, reasoning
+        allows_parallel_calls = self.allows_parallel_calls and not self._is_function_forced
+        trigger_includes_name = (
+            tool_format is not None
+            and not (tool_format.syntax.allows_leading_text or self.is_call_required)
+            and self._cluster_version >= _NAMED_TRIGGER_CLUSTER_VERSION
         )
+        return CompileGrammar(
+            self.schema,
+            sources,
+            tool_format,
+            self.is_call_required,
+            allows_parallel_calls,
+            reasoning,
+            trigger_includes_name,
+        )
+
+    def count_added_bytes(self) -> int:
+        """Count the bytes of `encode_tools` that the client did not send, and is not billed for."""
+        return len(b',"parameters":' + _NO_PARAMETERS) * sum(text is _NO_PARAMETERS for text in self._parameters)
 
     def encode_tools(self) -> str | None:
         """Call it after the compilation, which has checked that the schemas are UTF-8."""
@@ -148,11 +188,19 @@ class Constraints:
             raise RequestError("invalid", "tool_choice must name only functions that are in tools", "tool_choice")
 
 
-def parse_constraints(options: ToolOptions, output_format: OutputFormat | None, parameter: str) -> Constraints | None:
+def build_call_format(task: CompileGrammar) -> CallFormat | None:
+    if task.tool_format is None:
+        return None
+    return CallFormat(task.tool_format, task.schema is None, task.is_call_required, task.trigger_includes_name)
+
+
+def parse_constraints(
+    options: ToolOptions, output_format: OutputFormat | None, parameter: str, cluster_version: int
+) -> Constraints | None:
     """Return None if the request asks for nothing but text. `parameter` is the name of `output_format`."""
     if not options.tools and options.tool_choice is None and output_format is None:
         return None
-    constraints = Constraints(options, output_format, parameter)
+    constraints = Constraints(options, output_format, parameter, cluster_version)
     return constraints if constraints.tools or constraints.schema else None
 
 

@@ -9,7 +9,14 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Raw
 
-from nobleflow.api.constraints import CallFormat, Constraints, ToolOptions, convert_tool_messages, has_tool_messages
+from nobleflow.api.constraints import (
+    CallFormat,
+    Constraints,
+    ToolOptions,
+    build_call_format,
+    convert_tool_messages,
+    has_tool_messages,
+)
 from nobleflow.api.context import ApiContext
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.routing import Request
@@ -192,13 +199,14 @@ class ParsedRequest:
         )
         new_stream.generation_request = _encode_msgpack(request)
         new_stream.required_capability, new_stream.has_expensive_grammar = GRAMMAR, compilation.is_expensive
-        return CallFormat(task.tool_format, has_free_text=task.schema is None) if task.tool_format else None
+        return build_call_format(task)
 
     def apply_model(self, model: ModelConfig) -> None:
         """Set the token limits and the sampling defaults, or raise RequestError if the request does not fit `model`."""
         min_token_count, estimate = _count_prompt_tokens(self._generation_request.messages, self._token_id_count)
         if self.new_stream.required_capability:
-            estimate += self._generation_request.count_tool_bytes() // _BYTES_PER_TOKEN_ESTIMATE
+            added_bytes = self._constraints.count_added_bytes() if self._constraints else 0
+            estimate += (self._generation_request.count_tool_bytes() - added_bytes) // _BYTES_PER_TOKEN_ESTIMATE
         self.new_stream.max_tokens = _choose_max_tokens(model, min_token_count, self._max_tokens)
         self.new_stream.prompt_token_estimate = min(estimate, model.context_tokens)
         self.new_stream.context_tokens = model.context_tokens

@@ -205,7 +205,7 @@ def _check_tokens(writer: WriterRow, token_ids: Words, start: int, end: int, bou
         return WriterEvent.EMPTY_TOKENS.value
     if empty_count < end - start:
         writer.has_epoch_text = True
-    elif empty_count and not writer.has_epoch_text:
+    elif empty_count and not writer.has_epoch_text and not writer.matcher_index:  # A grammar allows only its trigger.
         return WriterEvent.EMPTY_ANSWER.value
     writer.epoch_token_count += end - start
     writer.epoch_empty_token_count += empty_count

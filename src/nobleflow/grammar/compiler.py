@@ -6,9 +6,15 @@ from functools import lru_cache
 from random import Random
 from typing import Any
 
-from nobleflow.grammar.keywords import find_inexact_keywords, remove_keyword, remove_unsupported_keywords
+from nobleflow.grammar.keywords import (
+    find_inexact_keywords,
+    list_overflowing_divisors,
+    remove_keyword,
+    remove_unsupported_keywords,
+)
 from nobleflow.grammar.matcher import create_matcher, describe_error, list_allowed_bytes
 from nobleflow.grammar.messages import Compilation, CompileGrammar, SchemaSource
+from nobleflow.grammar.pattern_cost import is_too_expensive
 from nobleflow.grammar.rewriting import rewrite_schema
 from nobleflow.grammar.subschemas import list_subschemas
 from nobleflow.protocol.grammars import OPTIONS_KEYWORD, CallableTool, CallOptions, build_grammar, build_value_grammar
@@ -36,10 +42,18 @@ def compile_grammar(request: CompileGrammar) -> Compilation:
         tools = [CallableTool(tool.tool_name, _load_schema(tool), tool.is_strict) for tool in request.tools]
     except _SchemaError as error:
         return Compilation(error=str(error), parameter=error.parameter)
+    finally:
+        is_too_expensive.cache_clear()
     tools = [tool for tool, source in zip(tools, request.tools, strict=True) if source.is_allowed]
     calls = None
     if request.tool_format:
-        calls = CallOptions(request.tool_format, tools, request.is_call_required, request.allows_parallel_calls)
+        calls = CallOptions(
+            request.tool_format,
+            tools,
+            request.is_call_required,
+            request.allows_parallel_calls,
+            request.trigger_includes_name,
+        )
     grammar = build_grammar(schema, calls, request.reasoning)
     if time.thread_time() - started_at < _MAX_SMALL_SECONDS and len(grammar) <= _MAX_SMALL_CHARACTERS:
         empty_calls = calls and calls._replace(tools=[CallableTool("f", {})] if tools else [])
@@ -75,6 +89,10 @@ def _load_schema(source: SchemaSource) -> dict[str, Any]:
             if source.is_strict:
                 raise _SchemaError(source, cause)
             remove_keyword(node, keyword)
+    for node in list_overflowing_divisors(list(list_subschemas(schema))):
+        if source.is_strict:
+            raise _SchemaError(source, f"multipleOf={node['multipleOf']} is too large, alone or with the others")
+        remove_keyword(node, "multipleOf")
     if (error_text := _try_schema(source, rewritten_schema := rewrite_schema(schema))) and not source.is_strict:
         for node in list_subschemas(schema):
             remove_unsupported_keywords(node)

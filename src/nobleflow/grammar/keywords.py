@@ -1,9 +1,12 @@
 """Finds the keywords of a schema that llguidance would enforce wrongly, or that it refuses even when it is lenient."""
 
+import math
 from collections.abc import Iterator
+from fractions import Fraction
 from typing import Any
 
 from nobleflow.grammar.matcher import create_matcher
+from nobleflow.grammar.pattern_cost import is_too_expensive
 from nobleflow.grammar.patterns import has_ambiguous_syntax, narrow_pattern, widen_pattern
 from nobleflow.grammar.rewriting import is_parsed_exactly, rewrite_schema
 from nobleflow.grammar.subschemas import Node
@@ -11,7 +14,6 @@ from nobleflow.protocol.grammars import build_value_grammar
 
 _MAX_EXACT_NUMBER = 1 << 53
 """llguidance converts every number to a double."""
-_AMBIGUOUS_SYNTAX = "has the flag x, or a character class that is empty or has an unescaped [, &&, -- or ~~"
 _BOUNDS = ("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf")
 _KEYWORD_GROUPS = {
     "string": ("maxLength", "minLength", "format", "pattern"),
@@ -22,7 +24,7 @@ _KEYWORD_GROUPS = {
 
 
 def find_inexact_keywords(node: Node) -> dict[str, str]:
-    """Return the cause for each keyword under which llguidance would accept an invalid value."""
+    """Return the cause for each keyword under which llguidance would accept an invalid value, or fail on a worker."""
     causes = {
         keyword: f"{keyword} has a number whose magnitude exceeds 2^53"
         for keyword in ("const", "enum", *_BOUNDS)
@@ -35,19 +37,62 @@ def find_inexact_keywords(node: Node) -> dict[str, str]:
     required_count = len(set(map(str, required))) if isinstance(required, list) else 0
     if isinstance(count, int | float) and count > required_count + 1:  # A repeated key would count twice.
         causes["minProperties"] = "minProperties exceeds the number of required properties by more than 1"
-    if isinstance(pattern := node.get("pattern"), str) and has_ambiguous_syntax(pattern):
-        causes["pattern"] = f"pattern {_AMBIGUOUS_SYNTAX}"
+    if isinstance(pattern := node.get("pattern"), str) and (cause := _find_pattern_problem(pattern)):
+        causes["pattern"] = cause
     if isinstance(patterns := node.get("patternProperties"), dict):
-        if any(map(has_ambiguous_syntax, patterns)):
-            causes["patternProperties"] = f"a key of patternProperties {_AMBIGUOUS_SYNTAX}"
+        if cause := next(filter(None, map(_find_pattern_problem, patterns)), ""):
+            causes["patternProperties"] = cause
         elif node.get("additionalProperties", True) not in (True, False, {}) and any(
-            narrow_pattern(pattern) != widen_pattern(pattern) for pattern in patterns
+            narrow_pattern(pattern, allows_long_escapes=False) != widen_pattern(pattern) for pattern in patterns
         ):
             causes["patternProperties"] = (
                 r"beside a schema in additionalProperties, patternProperties must not use ., \d, \s, \w, "
                 "or a character class with a negation or an escape"
             )
     return causes
+
+
+def list_overflowing_divisors(nodes: list[Node]) -> list[Node]:
+    """llguidance computes remainders in 32 bits, and also the least common multiple where it intersects schemas."""
+    candidates = [node for node in nodes if isinstance(value := node.get("multipleOf"), int | float) and value > 0]
+    divisors = [Fraction(str(node["multipleOf"] + 0)) for node in candidates]
+    if len(divisors) > 1 and any(map(_has_intersection, nodes)):
+        scale = max(_find_decimal_scale(divisor) for divisor in divisors)
+        coefficients = [int(divisor * scale) for divisor in divisors]
+        if math.lcm(*coefficients) * max(*coefficients, 10) >= 1 << 32:
+            return candidates
+    return [
+        node
+        for node, divisor in zip(candidates, divisors, strict=True)
+        if divisor * _find_decimal_scale(divisor) * 10 >= 1 << 32
+    ]
+
+
+def _find_decimal_scale(value: Fraction) -> int:
+    scale = 1
+    while scale % value.denominator:
+        scale *= 10
+    return scale
+
+
+def _has_intersection(node: Node) -> bool:
+    applicator_count = len(node.keys() & {"anyOf", "oneOf", "$ref"})
+    constraint_count = len(node.keys() & {"multipleOf", "properties", "additionalProperties", "items", "prefixItems"})
+    return (
+        "allOf" in node
+        or "patternProperties" in node
+        or (applicator_count > 0 and applicator_count + constraint_count > 1)
+    )
+
+
+def _find_pattern_problem(pattern: str) -> str:
+    if has_ambiguous_syntax(pattern):
+        problem = "has the flag x, or a character class that is empty or has an unescaped [, &&, -- or ~~"
+    elif is_too_expensive(pattern):
+        problem = "is too expensive: a counted repetition can match the same text in too many ways"
+    else:
+        return ""
+    return f"the pattern {pattern[:80]} {problem}"
 
 
 def remove_keyword(node: Node, keyword: str) -> None:

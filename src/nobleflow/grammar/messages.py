@@ -44,6 +44,7 @@ class CompileGrammar(Struct, array_like=True, frozen=True, tag="compile"):
     is_call_required: bool
     allows_parallel_calls: bool
     reasoning: ReasoningFormat | None
+    trigger_includes_name: bool = False
 
 
 class Compilation(Struct, array_like=True, frozen=True, tag="compilation"):

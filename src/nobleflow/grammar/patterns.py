@@ -7,11 +7,21 @@ intersection or the union of its three meanings, in the set syntax of Rust's `re
 import re
 from typing import Literal
 
+LONG_ESCAPE_CHARACTERS = r"\x00-\x07\x0B\x0E-\x1F\x7F"
+r"""JSON can write them only with `\u`."""
+
 _ESCAPE = r"\\(?:[pPxuU]\{[^}]*\}|[pP].|x..|u....|U.{8}|.)"
-_TOKEN = re.compile(rf"{_ESCAPE}|\[\^?(?:{_ESCAPE}|[^]\\])*\]|\(\?[a-zA-Z-]+[:)]|.", re.DOTALL)
+_CLASS = rf"{_ESCAPE}|\[\^?(?:{_ESCAPE}|[^]\\])*\]"
+_TOKEN = re.compile(rf"{_CLASS}|\(\?[a-zA-Z-]+[:)]|.", re.DOTALL)
+_CHARACTER = rf"((?>{_CLASS}|[. ,-]))"
+_WORD_LIMIT = re.compile(
+    rf"\((?:\?:)?{_CHARACTER}\+{_CHARACTER}([?*])\)\{{([01]),([1-9]\d{{,8}})\}}\??|{_CLASS}", re.DOTALL
+)
 _CLASS_ITEM = re.compile(rf"{_ESCAPE}|&&|--|~~|.", re.DOTALL)
-_CLASS_ESCAPE = re.compile(r"\\[dDsSwWpP]")
-_NUL = re.compile(r"\x00|\\[xuU](?:0+|\{0+\})")
+_CLASS_OR_CODE = re.compile(r"\\[dDsSwWpPxuUav]|[\x00-\x1f\x7f]")
+_LARGE_COUNT = re.compile(r"\{(?:\d*,)?\d{2}")
+_DETERMINISTIC_PATTERN = re.compile(r"\^(?:[\w.-](?:\{\d+\})?)*(?:\{\d*,\d*\}|[*+?])?\$")
+"""Only its last character is repeated a variable number of times. Classes are written as a letter."""
 _DIALECTS = (
     {"d": "0-9", "w": "0-9A-Z_a-z", "s": r"[\s--\x85]\uFEFF"},
     {"d": r"\p{Nd}", "w": r"\p{L}\p{N}_", "s": r"\s\x1C-\x1F"},
@@ -32,35 +42,51 @@ def has_ambiguous_syntax(pattern: str) -> bool:
     return False
 
 
-def narrow_pattern(pattern: str) -> str:
+def may_be_expensive(pattern: str) -> bool:
+    """Return whether `pattern` counts to 10 or more, and may match the same text in several ways."""
+    outline = re.sub(_CLASS, "c", pattern)
+    return bool(_LARGE_COUNT.search(outline)) and not _DETERMINISTIC_PATTERN.fullmatch(outline)
+
+
+def narrow_pattern(pattern: str, *, allows_long_escapes: bool = True) -> str:
     r"""Return a pattern whose matches match `pattern` in every dialect. No class of it has U+0000.
 
     llguidance adds `"` and `\` to a class that has all control characters, or all but U+000A. It first merges the
-    classes and characters of an alternation, so a literal U+0000 is removed too.
+    classes and characters of an alternation, so a literal U+0000 is removed too. It also misreads a pattern with a
+    literal that it may not write.
     """
-    return _rewrite_classes(pattern, "&&")
+    return _rewrite_classes(pattern, "&&", r"\x00" if allows_long_escapes else LONG_ESCAPE_CHARACTERS)
 
 
 def widen_pattern(pattern: str) -> str:
-    """Return a pattern that matches whatever `pattern` matches in any dialect."""
-    return _rewrite_classes(pattern, "")
+    """Return a pattern for the strings without LONG_ESCAPE_CHARACTERS that match `pattern` in any dialect."""
+    return _rewrite_classes(pattern, "", LONG_ESCAPE_CHARACTERS)
 
 
-def _rewrite_classes(pattern: str, operator: Literal["&&", ""]) -> str:
-    tokens = _TOKEN.findall(pattern)
+def _rewrite_classes(pattern: str, operator: Literal["&&", ""], excluded_characters: str) -> str:
+    tokens = _TOKEN.findall(_WORD_LIMIT.sub(_rewrite_word_limit, pattern))
     has_dotall_flag = any(token.startswith("(?") and "s" in token for token in tokens)
 
     def rewrite_token(token: str) -> str:
-        if token == ".":
-            return r"[^\x00\n\r\u2028\u2029]" if operator and not has_dotall_flag else token
-        if _CLASS_ESCAPE.match(token) or _NUL.fullmatch(token):
+        if token == "." and operator and not has_dotall_flag:
+            token = r"[^\n\r\u2028\u2029]"
+        elif _CLASS_OR_CODE.match(token):
             token = f"[{token}]"
-        if not (token.startswith("[") and re.search(r"^\[\^|[\\\x00]", token)):
+        if not (token.startswith("[") and re.search(r"^\[\^|[\\\x00-\x1f\x7f]", token)):
             return token
         classes = operator.join(dict.fromkeys(_translate_class(token, dialect) for dialect in _DIALECTS))
-        return rf"[{classes}&&[^\x00]]" if operator else f"[{classes}]"
+        return f"[{classes}&&[^{excluded_characters}]]"
 
     return "".join(map(rewrite_token, tokens))
+
+
+def _rewrite_word_limit(match: re.Match[str]) -> str:
+    r"""`(\w+\s?){1,300}` can divide a word anywhere, which no worker can follow. The result is equivalent."""
+    letter, separator, quantifier, min_count, max_count = match.groups()
+    if letter is None:
+        return match[0]
+    repetition = f"(?:{separator}{'+' if quantifier == '*' else ''}{letter}+){{0,{int(max_count) - 1}}}"
+    return f"(?:{letter}+{repetition}{separator}{quantifier}){{{min_count},1}}"
 
 
 def _translate_class(text: str, dialect: dict[str, str]) -> str:

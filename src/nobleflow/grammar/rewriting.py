@@ -3,8 +3,9 @@
 import json
 import re
 from decimal import Decimal
+from functools import partial
 
-from nobleflow.grammar.patterns import narrow_pattern, widen_pattern
+from nobleflow.grammar.patterns import LONG_ESCAPE_CHARACTERS, narrow_pattern, widen_pattern
 from nobleflow.grammar.subschemas import Node, list_subschemas
 from nobleflow.protocol.grammars import OPTIONS_KEYWORD
 
@@ -23,6 +24,7 @@ _MIN_MAGNITUDE = 1e-40
 """Replaces an exclusive bound of 0. llguidance nests one group for each decimal digit of a bound."""
 _UNESCAPED_KEY_PATTERN = r"^[^\x00-\x1F\x7F]*$"
 """llguidance has one spelling for each key that matches it."""
+_LONG_ESCAPE = re.compile(r"\\u00(?:[01]|7f)")
 _SHORT_ESCAPES = 'nrbtf\\"'
 
 
@@ -30,25 +32,50 @@ def rewrite_schema(schema: Node) -> Node:
     """Return a copy. A malformed keyword stays as it is, so that llguidance reports it."""
     copy: Node = json.loads(json.dumps(schema))
     nodes = list(list_subschemas(copy))
+    open_objects = [
+        node for node in nodes if _list_declared_keys(node) and node.get("additionalProperties") is not False
+    ]
+    allows_long_escapes = not open_objects or _can_restrict_keys(nodes, open_objects)
     for node in nodes:
         for keyword in _ANNOTATIONS:  # Requests that differ only in these then share a compiled grammar.
             if isinstance(node.get(keyword), str):
                 del node[keyword]
         if not isinstance(node.get("items"), list):  # llguidance would ignore prefixItems beside it.
             node.pop("additionalItems", None)
-        _rewrite_patterns(node)
+        _rewrite_patterns(node, allows_long_escapes=allows_long_escapes)
         _rewrite_format(node)
         _rewrite_bounds(node)
-    _forbid_escaped_keys(copy, nodes)
+    # llguidance takes a declared key for an additional one if it has an escape, as in `\u0061mount`.
+    if allows_long_escapes:
+        for node in open_objects:
+            # llguidance combines the two keywords only if no applicator, such as allOf, is between them.
+            node.pop("patternProperties", None)
+            node.pop("additionalProperties", None)
+            node |= {"patternProperties": {_UNESCAPED_KEY_PATTERN: True}, "additionalProperties": False}
+    else:
+        copy[OPTIONS_KEYWORD] = {"json_allowed_escapes": _SHORT_ESCAPES}
     return copy
 
 
-def _rewrite_patterns(node: Node) -> None:
+def _can_restrict_keys(nodes: list[Node], open_objects: list[Node]) -> bool:
+    """Return whether _UNESCAPED_KEY_PATTERN can stand for the additional keys, without changing any other key."""
+    return not (
+        any(node.get("patternProperties") for node in nodes)
+        or any(node.get("additionalProperties", True) not in (True, {}) for node in open_objects)
+        or any(re.search(r"[\x00-\x1f\x7f]", str(key)) for node in nodes for key in _list_declared_keys(node))
+    )
+
+
+def _rewrite_patterns(node: Node, *, allows_long_escapes: bool) -> None:
+    narrow = partial(narrow_pattern, allows_long_escapes=allows_long_escapes)
     if isinstance(pattern := node.get("pattern"), str):
-        node["pattern"] = narrow_pattern(pattern)
+        node["pattern"] = narrow(pattern)
+    if not allows_long_escapes and _LONG_ESCAPE.search(json.dumps([node.get("const"), node.get("enum")])):
+        # llguidance would allow the start of such a string, and then nothing.
+        _add_keyword(node, "pattern", f"^[^{LONG_ESCAPE_CHARACTERS}]*$")
     if isinstance(patterns := node.get("patternProperties"), dict):
         # In an open object, a key that matches no pattern may have any value.
-        rewrite_pattern = narrow_pattern if node.get("additionalProperties") is False else widen_pattern
+        rewrite_pattern = narrow if node.get("additionalProperties") is False else widen_pattern
         rewritten_patterns: Node = {}
         for pattern, child in patterns.items():
             key = rewrite_pattern(pattern)
@@ -103,30 +130,6 @@ def _add_keyword(node: Node, keyword: str, value: object) -> None:
         node[keyword] = value
     elif isinstance(conjuncts := node.setdefault("allOf", []), list):
         conjuncts.append({keyword: value})
-
-
-def _forbid_escaped_keys(root: Node, nodes: list[Node]) -> None:
-    r"""llguidance takes a declared key for an additional one if it has an escape, as in `\u0061mount`.
-
-    A pattern for the additional keys prevents that, but cannot be combined with other patterns or with a schema in
-    additionalProperties. Such a schema gets no `\u` at all, which also excludes most control characters from values.
-    """
-    objects = [node for node in nodes if _list_declared_keys(node)]
-    open_objects = [node for node in objects if node.get("additionalProperties") is not False]
-    if not open_objects:
-        return
-    if (
-        any(node.get("patternProperties") for node in nodes)
-        or any(node.get("additionalProperties", True) not in (True, {}) for node in open_objects)
-        or any(re.search(r"[\x00-\x1f\x7f]", str(key)) for node in objects for key in _list_declared_keys(node))
-    ):
-        root[OPTIONS_KEYWORD] = {"json_allowed_escapes": _SHORT_ESCAPES}
-        return
-    for node in open_objects:
-        # llguidance combines the two keywords only if no applicator, such as allOf, is between them.
-        node.pop("patternProperties", None)
-        node.pop("additionalProperties", None)
-        node |= {"patternProperties": {_UNESCAPED_KEY_PATTERN: True}, "additionalProperties": False}
 
 
 def _list_declared_keys(node: Node) -> list[object]:

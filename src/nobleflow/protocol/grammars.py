@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from nobleflow.protocol.reasoning import ReasoningFormat
-from nobleflow.protocol.tools import ToolFormat
+from nobleflow.protocol.tools import TOOL_NAME_PATTERN, ToolFormat
 
 Schema = Mapping[str, Any]
 
@@ -23,7 +23,7 @@ _HEADER = '%llguidance {"no_forcing": true}'
 """Without forcing, a mask depends only on the vocabulary's bytes, and needs no tokenizer."""
 _JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
 """With free whitespace, a model could write it until `max_tokens`."""
-_JSON_LEXEME = re.compile(r'"[^"]*"|: |.')
+_JSON_LEXEME = re.compile(r'"[^"]*"|[:,] |.')
 _LENIENT_OPTIONS = {"lenient": True, "coerce_one_of": True}
 _TERMINALS = [r"TEXT: /[^\x00]*/", r"SPACE: /[\s\x1c-\x1f]*/"]
 """Readers write U+0000 for a trigger that is a control token. SPACE is what `str.lstrip` removes."""
@@ -42,6 +42,8 @@ class CallOptions(NamedTuple):
     tools: Sequence[CallableTool]
     is_required: bool = False
     allows_parallel_calls: bool = True
+    trigger_includes_name: bool = False
+    """Text is a call only once it has reached `arguments_prefix`. For optional calls whose trigger is ordinary JSON."""
 
 
 def build_grammar(
@@ -50,11 +52,9 @@ def build_grammar(
     """The answer is JSON that fits `schema`, or else free text. With `calls`, it may be tool calls instead."""
     rules = [_HEADER, *_TERMINALS]
     if calls:
-        rules += _build_call_rules(calls)
+        rules += _build_call_rules(calls, has_schema=schema is not None)
     if schema is not None:
-        # A call of such a format is JSON too. The other separator distinguishes an answer from it.
-        is_ambiguous = calls is not None and not calls.tool_format.syntax.allows_leading_text
-        rules.append(f"value: {_format_schema(schema, {'key_separator': ':'} if is_ambiguous else {})}")
+        rules.append(f"value: {_format_value_schema(schema, calls)}")
     rules += _build_content_rules("content", schema is not None, calls, "TEXT")
     if reasoning is None:
         return "\n".join([*rules, "start: content\n"])
@@ -88,6 +88,18 @@ def starts_with_free_text(grammar: str) -> bool:
     return "\nCONTENT: TEXT & TEXT\n" in grammar and grammar.endswith("\nstart: content\n")
 
 
+def _format_value_schema(schema: Schema, calls: CallOptions | None) -> str:
+    """If a call is JSON too, no value may begin as a call does."""
+    if calls is None or calls.tool_format.syntax.allows_leading_text:
+        return _format_schema(schema, {})
+    if not calls.trigger_includes_name:
+        return _format_schema(schema, {"key_separator": ":"})
+    key = calls.tool_format.syntax.arguments_prefix.split('"')[2]
+    if schema.get("properties") and json.dumps(key) not in json.dumps(schema):
+        return _format_schema({**schema, "properties": {**schema["properties"], key: False}}, {})
+    return _format_schema(schema, {"item_separator": ","})
+
+
 def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None, text_condition: str) -> list[str]:
     """Free text at the start of the rule `name` must also match the terminal expression `text_condition`."""
     if calls is None:
@@ -96,9 +108,14 @@ def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None,
     trigger = _quote(syntax.trigger) if syntax.trigger else f"<[{calls.tool_format.trigger_token_id}]>"
     if calls.is_required:
         return [f"{name}: {trigger} calls"]
+    if calls.trigger_includes_name:
+        if has_schema:
+            return [f"{name}: value | calls"]
+        header = f"SPACE {trigger} /{TOOL_NAME_PATTERN}/ {_quote(syntax.arguments_prefix)}"
+        return [f"{name}: {terminal} | calls", f"{terminal}: TEXT & {text_condition} & ~({header} TEXT)"]
     if has_schema:
-        if not syntax.allows_leading_text:  # The lexer does not backtrack, so both must begin with the same lexemes.
-            trigger = " ".join(map(_quote, _JSON_LEXEME.findall(syntax.trigger)))
+        if not syntax.allows_leading_text:
+            trigger = _split_lexemes(syntax.trigger)
         return [f"{name}: value | {trigger} calls"]
     if not syntax.allows_leading_text:
         # The lexer does not backtrack, so whitespace that could begin the text must be part of the trigger.
@@ -118,13 +135,20 @@ def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None,
     ]
 
 
-def _build_call_rules(calls: CallOptions) -> list[str]:
-    syntax = calls.tool_format.syntax
+def _build_call_rules(calls: CallOptions, *, has_schema: bool) -> list[str]:
+    syntax, terminals = calls.tool_format.syntax, []
     repetition = f"({_quote(syntax.next_prefix)} call)*" if syntax.next_prefix and calls.allows_parallel_calls else ""
-    alternatives = [
-        f"{_quote(tool.name + syntax.arguments_prefix)} arguments_{index}" for index, tool in enumerate(calls.tools)
-    ]
+    headers = [tool.name + syntax.arguments_prefix for tool in calls.tools]
+    if not calls.trigger_includes_name:
+        headers = list(map(_quote, headers))
+    elif has_schema:
+        headers = [_split_lexemes(syntax.trigger + header) for header in headers]
+    else:
+        terminals = [f"HEADER_{index}: SPACE {_quote(syntax.trigger + header)}" for index, header in enumerate(headers)]
+        headers = [f"HEADER_{index}" for index in range(len(headers))]
+    alternatives = [f"{header} arguments_{index}" for index, header in enumerate(headers)]
     return [
+        *terminals,
         f"calls: {_quote(syntax.first_prefix)} call {repetition} {_quote(syntax.end)}",
         f"call: ({' | '.join(alternatives)}) {_quote(syntax.call_suffix)}",
         *(
@@ -132,6 +156,11 @@ def _build_call_rules(calls: CallOptions) -> list[str]:
             for index, tool in enumerate(calls.tools)
         ),
     ]
+
+
+def _split_lexemes(json_text: str) -> str:
+    """The lexer does not backtrack, so a call and a value must begin with the same lexemes."""
+    return " ".join(map(_quote, _JSON_LEXEME.findall(json_text)))
 
 
 def _quote(text: str) -> str:

@@ -6,6 +6,9 @@ from msgspec import Meta, Struct
 
 ToolFormatName = Literal["hermes", "llama3", "mistral"]
 
+TOOL_NAME_PATTERN = "[A-Za-z0-9_.:-]{1,128}"
+"""A name needs no escaping in JSON."""
+
 
 class FunctionCall(Struct, gc=False):
     name: str

@@ -6,9 +6,11 @@ The result depends only on the answer's token ids, so a replacement worker conti
 import re
 from collections.abc import Collection, Iterator, Sequence
 
-from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 _NONZERO_BYTE = re.compile(rb"[^\0]")
+_LIMITS = LLParserLimits(step_lexer_fuel=2_000_000)
+"""Ten times the default, so that a pattern which passes the routers' trial has a margin. CPU time has its own limit."""
 
 
 class InvalidPrefixError(Exception):
@@ -61,7 +63,7 @@ def create_tokenizer(tokens: Sequence[bytes], control_token_ids: Collection[int]
 class GrammarMatcher:
     def __init__(self, tokenizer: LLTokenizer, grammar: str) -> None:
         self._tokenizer, self._grammar = tokenizer, grammar
-        self._matcher = LLMatcher(tokenizer, grammar, log_level=0)
+        self._matcher = LLMatcher(tokenizer, grammar, log_level=0, limits=_LIMITS)
         self._token_ids: list[int] = []
 
     def compute_mask(self, answer_token_ids: list[int]) -> TokenMask:
@@ -79,6 +81,6 @@ class GrammarMatcher:
 
     def _consume_answer(self, answer_token_ids: list[int]) -> None:
         if answer_token_ids[: len(self._token_ids)] != self._token_ids:
-            self._matcher, self._token_ids = LLMatcher(self._tokenizer, self._grammar, log_level=0), []
+            self._matcher, self._token_ids = LLMatcher(self._tokenizer, self._grammar, log_level=0, limits=_LIMITS), []
         self._matcher.consume_tokens(answer_token_ids[len(self._token_ids) :])
         self._token_ids = answer_token_ids

@@ -24,6 +24,8 @@ from nobleflow.protocol.tools import CALL_SYNTAXES
 _STRING = r'"(?:[^"\\]|\\.)*"'
 _REASONING_RULE = re.compile(rf"^reasoning\[lazy\]: (?:SPACE ({_STRING}) )?TEXT ({_STRING})$", re.MULTILINE)
 _CALL_RULE = re.compile(rf"^calls: ({_STRING})?", re.MULTILINE)
+_HEADER_RULE = re.compile(r"^HEADER_\d+: SPACE (.*)$", re.MULTILINE)
+_SPLIT_HEADER = re.compile(rf'[(|] ?("{{"(?: {_STRING})+) arguments_\d')
 _FREE_TEXT_BYTE = 1
 """JSON never has it."""
 _PLAIN_BYTES = frozenset((string.ascii_letters + string.digits + '"{}[],: ').encode()) - frozenset(b"eE")
@@ -52,8 +54,8 @@ class GrammarSampler:
                 break
         markers = match.groups('""') if (match := _REASONING_RULE.search(grammar)) else ('""', '""')
         self._reasoning_start, self._reasoning_end = (json.loads(marker).encode() for marker in markers)
-        self._trigger = _find_trigger(grammar)
-        self._calls_tool = bool(self._trigger) and (not request.messages or request.messages[-1].role != "tool")
+        self._triggers = _list_triggers(grammar)
+        self._calls_tool = bool(self._triggers) and (not request.messages or request.messages[-1].role != "tool")
 
     @property
     def has_failed(self) -> bool:
@@ -82,8 +84,9 @@ class GrammarSampler:
             _, separator, content = self._text.partition(self._reasoning_end)
             if not separator and (token_id := self._continue_reasoning(allowed)) is not None:
                 return token_id
-        if self._trigger.startswith(start := content.lstrip()) and len(start) < len(self._trigger):
-            byte = self._trigger[len(start)]
+        start = content.lstrip()
+        if triggers := [item for item in self._triggers if len(start) < len(item) and item.startswith(start)]:
+            byte = self._random.choice(triggers)[len(start)] if len(triggers) > 1 else triggers[0][len(start)]
             if self._calls_tool and byte in allowed:
                 return _get_byte_token(byte)
             allowed = [other for other in allowed if other != byte and not chr(other).isspace()] or allowed
@@ -113,7 +116,7 @@ class GrammarSampler:
             return self._choose_word([byte for byte in allowed if byte != quote])
         if closers := [byte for byte in allowed if byte in b'}]"' and (byte != quote or ord("0") in allowed)]:
             # A function may not expect arguments that its schema merely tolerates.
-            adds_key = self._trigger and any(allows_bytes(self._matcher, key) for key in (b', "~~', b'"~~'))
+            adds_key = self._triggers and any(allows_bytes(self._matcher, key) for key in (b', "~~', b'"~~'))
             if (adds_key and ord("}") in closers) or (len(self._text) > 1 and self._should_close()):
                 return _get_byte_token(closers[-1])
         if ord(",") in allowed and self._should_close():  # It ends a number.
@@ -133,11 +136,14 @@ class GrammarSampler:
         return _get_byte_token(self._random.choice([byte for byte in allowed if byte in _PLAIN_BYTES] or allowed))
 
 
-def _find_trigger(grammar: str) -> bytes:
+def _list_triggers(grammar: str) -> list[bytes]:
+    """There is one for each tool if a trigger includes the tool's name."""
     if (match := _CALL_RULE.search(grammar)) is None:
-        return b""
+        return []
+    if headers := _HEADER_RULE.findall(grammar) or _SPLIT_HEADER.findall(grammar):
+        return ["".join(map(json.loads, re.findall(_STRING, header))).encode() for header in headers]
     syntax = next(syntax for syntax in CALL_SYNTAXES.values() if syntax.first_prefix == json.loads(match[1] or '""'))
-    return syntax.trigger.encode() or bytes([TRIGGER_BYTE])
+    return [syntax.trigger.encode() or bytes([TRIGGER_BYTE])]
 
 
 def _get_byte_token(byte: int) -> int:

@@ -15,6 +15,7 @@ from nobleflow.protocol.worker import Report
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.behaviors import FinishEarly, Trait
 from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
+from tests.simulation.cluster.sdk_calls import get_receipt_amounts
 from tests.simulation.cluster.workloads import OTHER_WALLET_ID
 from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, TOOL_SCHEMAS
 
@@ -135,6 +136,17 @@ def test_call_of_each_format_survives_its_worker_and_its_router(tool_format, rea
         jsonschema.validate(json.loads(call.arguments), TOOL_SCHEMAS[call.name])
 
 
+def test_trigger_token_that_reaches_max_tokens_ends_the_answer_as_length():
+    model = msgspec.structs.replace(SIMULATED_MODEL, tool_format=TOOL_FORMATS[2])
+    cluster = SimulatedCluster(config=CoreConfig(models=(model,))).start()
+    add_worker(cluster)
+    add_worker(cluster)
+    client = cluster.open_stream(answer_length=1, constraint="tools", has_messages=True, max_tokens=1)
+    cluster.run_until(lambda: client.is_finished)
+    summary = cluster.query_stream(client.receipt)
+    assert (summary.end.reason, list(client.token_ids), len(summary.assignments)) == ("length", [CONTROL_TOKEN_ID], 1)
+
+
 def test_repeat_with_other_tokens_is_ignored():
     cluster = SimulatedCluster().start()
     add_worker(cluster, [RewriteHistory()])
@@ -197,7 +209,7 @@ def test_grammar_that_crashes_its_process_is_isolated_and_then_ends_only_its_own
     channels[False].crash(*channels[False].matcher_ids)
     assert finish_stream(cluster, client) == []
     assert hostile_client.end.reason == "invalid_prompt"
-    assert cluster.ledger.get_record(hostile_client.receipt).charged == len(hostile_client.texts)
+    assert get_receipt_amounts(cluster, hostile_client.receipt) == (len(hostile_client.texts),) * 2
 
 
 def test_grammar_that_exhausts_its_workers_reaches_four_and_gets_none_quarantined(caplog):

@@ -67,3 +67,23 @@ async def read_digests(api, path, body):
 @pytest.mark.parametrize("name", REQUESTS)
 async def test_digests_never_change(api, name):
     assert await read_digests(api, *REQUESTS[name]) == DIGESTS[name]
+
+
+@pytest.mark.parametrize(
+    ("name", "fields"),
+    [
+        ("chat", {"messages": [MESSAGES[2] | {"tool_call_id": "a"}]}),
+        ("response options", {"input": [message | {"name": "Alice"} for message in MESSAGES]}),
+        ("response options", {"text": {"format": {"type": "text", "name": "a"}}}),
+    ],
+)
+async def test_nested_field_that_0_5_0_drops_counts_only_from_cluster_version_2(api, name, fields):
+    path, body = REQUESTS[name]
+    api.context.cluster_version.value = 1
+    assert (await read_digests(api, path, body | fields))[1] == DIGESTS[name][1]
+    api.context.cluster_version.value = 2
+    response = await api.send_request(
+        "POST", path, json=body | fields | {"model": MODEL.name}, headers={"X-Stainless-Retry-Count": "0"}
+    )
+    assert response.status == 200
+    assert api.stream_service.streams[-1].request.keyless_attempt.call_digest.hex() != DIGESTS[name][1]

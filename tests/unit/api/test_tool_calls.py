@@ -32,6 +32,7 @@ from tests.unit.api.fakes import API_KEY, MESSAGES, MODEL, REQUEST
 RESPONSE_TOOLS = [{"type": "function", **tool["function"]} for tool in TOOLS]
 RESPONSE_REQUEST = {"model": MODEL.name, "input": "Hello", "tools": RESPONSE_TOOLS}
 CALLS = [("greet_all", '{"text": "a } \\" {\\\\", "options": {"b": {}}}'), ("greet", '{"name": "東", "age": 7}')]
+HEADER_FRAGMENTS = [b'{"name": "greet', b'{"name": "greet", "parameters": ', b'", "parameters": ', b'"parameters"'] * 3
 ANSWERS = {
     "hermes": "Yes <tool\n"
     + "\n".join(f'<tool_call>\n{{"name": "{n}", "arguments": {a}}}\n</tool_call>' for n, a in CALLS),
@@ -81,18 +82,28 @@ async def read_events(api, path):
     return [json.loads(line[6:]) for line in text.split("\n") if line.startswith("data: {")]
 
 
-@pytest.mark.parametrize("tool_format", TOOL_FORMATS, ids=lambda item: item.name)
+@pytest.mark.parametrize(
+    ("tool_format", "allows_named_trigger"),
+    [*((item, False) for item in TOOL_FORMATS), (ToolFormat("llama3"), True)],
+    ids=[*(item.name for item in TOOL_FORMATS), "llama3-named"],
+)
 @pytest.mark.parametrize("reasoning", REASONING_FORMATS, ids=["plain", "optional", "open"])
-def test_parser_finds_only_valid_calls_in_whatever_the_grammar_allows(tool_format, reasoning):
+def test_parser_finds_only_valid_calls_in_whatever_the_grammar_allows(tool_format, allows_named_trigger, reasoning):
     random, call_count, value_count = Random(1), 0, 0
     tools = list(itertools.starmap(CallableTool, TOOL_SCHEMAS.items()))
     for schema, is_required in itertools.product((None, PERSON, {"type": "object"}), (False, True)):
-        grammar = build_grammar(schema, CallOptions(tool_format, tools, is_required), reasoning)
+        includes_name = allows_named_trigger and not is_required
+        grammar = build_grammar(schema, CallOptions(tool_format, tools, is_required, True, includes_name), reasoning)
+        call_format = CallFormat(tool_format, schema is None, is_required, includes_name)
         for _ in range(25):
-            text = write_random_answer(grammar, random).replace(b"\xff", b"\0").decode()
+            text = (
+                write_random_answer(grammar, random, HEADER_FRAGMENTS * allows_named_trigger)
+                .replace(b"\xff", b"\0")
+                .decode()
+            )
             splitter = ReasoningSplitter(reasoning)
             thoughts, content = splitter.split(text, is_final=True)
-            parser, stepwise_parser = (CallParser(CallFormat(tool_format, schema is None)) for _ in range(2))
+            parser, stepwise_parser = CallParser(call_format), CallParser(call_format)
             parser.parse_text(content, is_final=True)
             for character in content:
                 stepwise_parser.parse_text(character)
@@ -309,3 +320,97 @@ async def test_calls_in_the_last_message_are_refused(api, sdk, path):
     response = await api.send_request("POST", path, json=body)
 
     assert response.status == 400 and "the last message must not have tool_calls" in await response.text()
+
+
+OPEN_PERSON = {"type": "object", "properties": {"name": {"type": "string"}}}
+
+
+def define_format(schema):
+    return {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
+
+
+@pytest.mark.parametrize(
+    ("fields", "text"),
+    [
+        ({}, '{"name": "Alice"}'),
+        ({}, ' {"name": "greet", "age": 7}'),
+        (define_format(PERSON), '{"name": "greet", "age": 7}'),
+        (define_format(OPEN_PERSON), '{"name": "greet", "param": 7}'),
+        (define_format(define_object(name={}, parameters={})), '{"name": "Alice","parameters": 7}'),
+        ({"response_format": {"type": "json_object"}}, '{"name": "Alice"}'),
+    ],
+)
+async def test_llama3_json_answer_that_begins_with_a_name_is_content(api, sdk, fields, text):
+    set_answer(api, text, "llama3")
+    message = (await sdk.chat.completions.create(**REQUEST, tools=TOOLS, **fields)).choices[0].message
+    assert (message.content, message.tool_calls) == (text, None)
+    chunks = await sdk.chat.completions.create(**REQUEST, tools=TOOLS, **fields, stream=True)
+    assert "".join([chunk.choices[0].delta.content or "" async for chunk in chunks]) == text
+    assert is_allowed(api, text) and is_allowed(api, ANSWERS["llama3"].lstrip())
+    assert not any(is_allowed(api, f'{{"name": "{name}", "parameters": {{}}}}') for name in ("greet", "Alice"))
+
+
+async def test_llama3_grammar_suits_the_parser_of_cluster_version_2(api, sdk):
+    api.context.cluster_version.value = 2
+    set_answer(api, ANSWERS["llama3"], "llama3")
+    assert list_chat_calls((await sdk.chat.completions.create(**REQUEST, tools=TOOLS)).choices[0].message) == CALLS[:1]
+    assert not is_allowed(api, '{"name": "Alice"}')
+
+
+async def test_named_function_is_called_once(api, sdk):
+    api.stream_service.set_answer(GREET)
+    choice = {"type": "function", "function": {"name": "greet"}}
+    await sdk.chat.completions.create(**REQUEST, tools=TOOLS, tool_choice=choice)
+    assert is_allowed(api, GREET) and not is_allowed(api, f"{GREET}\n{GREET}")
+
+
+@pytest.mark.parametrize(
+    ("format_name", "fields", "text", "expected_content"),
+    [
+        ("hermes", {"tool_choice": "required"}, "<tool_", ""),
+        ("hermes", {"tool_choice": "required"}, "<thi", ""),
+        ("hermes", define_format(PERSON), "<tool_", ""),
+        ("hermes", {}, "a <", "a <"),
+        ("llama3", {"tool_choice": "required"}, '{"na', ""),
+        ("llama3", define_format(PERSON), '{"name": "Al', '{"name": "Al'),
+    ],
+)
+async def test_cut_marker_is_no_content(api, sdk, format_name, fields, text, expected_content):
+    set_answer(api, text, format_name, reasoning=REASONING_FORMATS[1], end_reason="length")
+    choice = (await sdk.chat.completions.create(**REQUEST, tools=TOOLS, **fields)).choices[0]
+    assert (choice.message.content or "", choice.finish_reason) == (expected_content, "length")
+    chunks = await sdk.chat.completions.create(**REQUEST, tools=TOOLS, **fields, stream=True)
+    assert "".join([chunk.choices[0].delta.content or "" async for chunk in chunks]) == expected_content
+
+
+@pytest.mark.parametrize(("cluster_version", "expected_status"), [(2, 200), (3, 409)])
+async def test_key_of_a_lenient_request_conflicts_with_a_strict_one(api, sdk, cluster_version, expected_status):
+    api.context.cluster_version.value = cluster_version
+    api.stream_service.set_answer("Hi")
+    statuses = []
+    for fields in ({}, {"strict": False}, {"strict": True}):
+        body = REQUEST | {"tools": [define_tool("greet", PERSON, **fields)]}
+        response = await api.send_request("POST", "/v1/chat/completions", json=body, headers={"Idempotency-Key": "a"})
+        statuses.append(response.status)
+    assert statuses == [200, 200, expected_status]
+
+
+async def test_message_of_a_plain_native_stream_separates_the_reasoning(api, sdk):
+    set_answer(api, "<think>\nA greeting.</think>\n\nHello.", reasoning=REASONING_FORMATS[1])
+    await (await api.send_request("POST", "/v1/streams", json=REQUEST)).read()
+    receipt = api.stream_service.streams[-1].info.receipt
+    message = await (await api.send_request("GET", f"/v1/streams/{receipt}/message")).json()
+    assert message == {"role": "assistant", "content": "Hello.", "reasoning_content": "A greeting."}
+
+
+async def test_prompt_count_has_only_the_parameters_that_the_client_sent(api, sdk):
+    api.stream_service.set_answer("Hi")
+    functions = [{}, {}, {"parameters": {"type": "object", "properties": {}, "additionalProperties": False}}]
+    tools = [
+        {"type": "function", "function": {"name": f"f{index}", "description": "", **fields}}
+        for index, fields in enumerate(functions)
+    ]
+    await sdk.chat.completions.create(**REQUEST)
+    await sdk.chat.completions.create(**REQUEST, tools=tools)
+    plain_count, count = (stream.request.prompt_token_estimate for stream in api.stream_service.streams)
+    assert count - plain_count == len(json.dumps(tools, separators=(",", ":"))) // 4

@@ -18,17 +18,34 @@ from nobleflow.grammar.matcher import allows_bytes, consume_bytes, create_matche
 from nobleflow.grammar.messages import CompileGrammar, SchemaSource
 
 SCHEMAS_PER_SEED, ANSWERS_PER_SCHEMA = 50, 10
-KEYS = ["a", "b", "ab", "x-1", "é", "7", 'q"', "\n"]
+KEYS = ["a", "b", "ab", "x-1", "€", "7", 'q"', "\n"]
 VALUES = [0, 1, -1, 2.5, 100, True, False, None, "", "a", "é", 'a"\\', "\x1b", [], [1], {}, {"a": 1}, {"a": {"b": 2}}]
 BOUNDS = [0, 1, -1, 5, 10, 100, -20, 0.5, -0.5, 0.1, 0.25, 0.001, 9.99, -3.75, 1e15, 1 - 2**-53, 0.1 + 0.2, 1e-30]
 ATOMS = r"""a b é x- . \. \\ " \d \D \s \S \w \W \n \x00 [a-c] [^a] [^"] [^\\] [^"\n] [^\\/:*?"<>|] [\s\S] [^\s] [^\w\s]
-[\w.-] [^\W\d] [\x00-\x1f] [\x00-!] [^\x20-\x7f] [a&&b] [[:alpha:]]""".split()  # noqa: SIM905
+[\w.-] [^\W\d] [\x00-\x1f] [\x00-!] [^\x20-\x7f] [a&&b] [[:alpha:]]
+((\w+\s?){1,2}) ((a+[ab]*){0,2}) \x1b""".split()  # noqa: SIM905
 FORMATS = ["date", "time", "date-time", "hostname", "ipv4", "ipv6", "uuid", "email"]
 FRAGMENTS = [
     *(json.dumps(value, ensure_ascii=False) for value in VALUES),
     *(json.dumps(key, ensure_ascii=False) + ": " for key in KEYS),
     *('"' + "".join(f"\\u{ord(character):04x}" for character in key) + '": ' for key in KEYS),
-    *('\\"', "\\\\", "\\n", "\\r", "\\u0000", "\\u001c", "\\u000A", "\x85", "\u2028", "\ufeff", "é", "٣", "²", " "),
+    *(
+        '"é": ',
+        '\\"',
+        "\\\\",
+        "\\n",
+        "\\r",
+        "\\u0000",
+        "\\u001c",
+        "\\u000A",
+        "\x85",
+        "\u2028",
+        "\ufeff",
+        "é",
+        "٣",
+        "²",
+        " ",
+    ),
     *("0000", "1900", "2023", "-02-29", "-04-31", ":60", "z", "t", "a" * 60 + ".", "-", "-0", "e9", ", ", ", "),
     *("." + "9" * 30, "9" * 30, "." + "0" * 30 + "1", "0" * 30 + "1", "." + "0" * 400 + "1"),
 ]
@@ -84,7 +101,7 @@ def draw_schema(random, depth, kind=None):
     kind = kind or random.choice(["string", "number", "integer", *(["object", "object", "array"] if depth else [])])
     number_keywords = {
         **dict.fromkeys(["minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"], (0.3, BOUNDS)),
-        "multipleOf": (0.2, [2, 3, 10, 0.5, 0.1, 0.25, 0.01, 1.5, 65537, 70000]),
+        "multipleOf": (0.2, [2, 3, 10, 0.5, 0.1, 0.25, 0.01, 1.5, 1000, 65537, 10**9]),
     }
     keywords = {
         "string": {
@@ -160,6 +177,8 @@ def test_accepted_answers_fit_their_schema(seed):
         for answer in filter(None, (draw_answer(prototype, random) for _ in range(ANSWERS_PER_SCHEMA))):
             if b'"pattern' in source.text and max(map(len, STRING.findall(answer)), default=0) > 40:
                 continue  # Python's regular expressions could backtrack for minutes.
+            if b"multipleOf" in source.text and re.search(r"\d[eE][+-]?\d{4}", answer):
+                continue  # Its Fraction would be huge.
             errors = [error.message for error in validator.iter_errors(json.loads(answer, parse_float=Number))]
             assert not errors, f"{json.dumps(schema)} accepts {answer}"
             answer_count += 1

@@ -1,12 +1,15 @@
 """Values that llguidance would accept under the original schema are refused, and their valid neighbors are not."""
 
+import itertools
 import json
+import re
 
 import pytest
 
 from nobleflow.grammar.compiler import compile_grammar
 from nobleflow.grammar.matcher import consume_bytes, create_lark_matcher
 from nobleflow.grammar.messages import CompileGrammar, SchemaSource
+from nobleflow.grammar.pattern_cost import is_too_expensive
 
 AMOUNT = {"properties": {"amount": {"type": "integer", "maximum": 100}}, "required": ["amount"]}
 ESCAPED_AMOUNT = r'{"amount": 5, "\u0061mount": 1000000}'
@@ -34,6 +37,8 @@ def is_accepted(grammar, text):
         ({"patternProperties": {"^a": {"maximum": 100}}}, '{"amount": 5, "b": 1000}', ESCAPED_AMOUNT),
         ({"patternProperties": {r"^\w+$": {"maximum": 100}}}, '{"é": 5, "-": 1000}', '{"é": 1000}'),
         ({"properties": {"\n": {"maximum": 1}}}, r'{"\n": 1}', r'{"\u000a": 2}'),
+        ({"patternProperties": {r"^\x1b\.?": {}}} | AMOUNT, '{"amount": 5}', '{"amount": 5, "amount": 101}'),
+        ({"patternProperties": {'^[^"]+$': {}}, "properties": {'"': False}}, '{"a": 1}', r'{"\"": 1}'),
         ({"required": ["a"], "minProperties": 2}, '{"a": 1, "b": 1}', r'{"a": 1, "\u0061": 1}'),
         ({"pattern": r'^[^\\/:*?"<>|]+$'}, '"a b.ü"', r'"..\\..\\win.ini"'),
         ({"pattern": "^[^'\"]*$"}, r'"a\\b\n"', r'"x\" onclick=\""'),
@@ -66,3 +71,20 @@ def test_annotations_are_no_part_of_the_grammar_but_properties_with_their_names_
         for text in ("a", "b")
     }
     assert len(grammars) == 1 and not is_accepted(grammars.pop(), '{"description": 1}')
+
+
+@pytest.mark.parametrize(
+    "pattern", [r"^(\w+\s?){1,2}$", r"^(?:\S+ *){0,2}?$", r"^a([ab]+[ a]?){1,1}b", r"^\(a+ ?\){1,2}"]
+)
+def test_word_limit_matches_the_same_strings_as_the_original(pattern):
+    grammar = compile_schema({"type": "string", "pattern": pattern})
+    for length in range(6):
+        for text in map("".join, itertools.product("ab ", repeat=length)):
+            assert is_accepted(grammar, json.dumps(text)) == bool(re.search(pattern, text)), text
+
+
+@pytest.mark.parametrize("pattern", [r"^(\w+\s?){1,300}$", r"^(\S+\s*){1,300}$"])
+def test_long_word_limit_is_cheap_and_exact(pattern):
+    grammar = compile_schema({"type": "string", "pattern": pattern})
+    assert not is_too_expensive(pattern)
+    assert [is_accepted(grammar, json.dumps("word " * count)) for count in (300, 301)] == [True, False]

@@ -68,9 +68,14 @@ def test_simulated_answer_fits_its_schema(schema):
         jsonschema.validate(json.loads(answer), schema)
 
 
-@pytest.mark.parametrize("tool_format", TOOL_FORMATS, ids=lambda item: item.name)
-def test_simulated_model_calls_a_tool_unless_it_has_a_result(tool_format):
-    calls = CallOptions(tool_format, list(itertools.starmap(CallableTool, TOOL_SCHEMAS.items())))
+@pytest.mark.parametrize(
+    ("tool_format", "includes_name"),
+    [*((item, False) for item in TOOL_FORMATS), (TOOL_FORMATS[1], True)],
+    ids=[*(item.name for item in TOOL_FORMATS), "llama3-named"],
+)
+def test_simulated_model_calls_a_tool_unless_it_has_a_result(tool_format, includes_name):
+    tools = list(itertools.starmap(CallableTool, TOOL_SCHEMAS.items()))
+    calls = CallOptions(tool_format, tools, trigger_includes_name=includes_name)
     for reasoning, schema, role in itertools.product(REASONING_FORMATS, (None, PEOPLE), ("user", "tool")):
         answer = write_answer(
             GenerationRequest([ChatMessage(role, "")], grammar=build_grammar(schema, calls, reasoning)), 0

@@ -7,9 +7,10 @@ from enum import Enum, auto
 
 from nobleflow.api.constraints import CallFormat
 from nobleflow.dataplane.readers import EVERY_TOKEN, MARKER_TEXT, NO_BYTE
-from nobleflow.protocol.tools import FunctionCall, ToolCall
+from nobleflow.protocol.tools import TOOL_NAME_PATTERN, FunctionCall, ToolCall
 
 _JSON_DELIMITER = re.compile(r'["\\{}]')
+_TOOL_NAME = re.compile(TOOL_NAME_PATTERN)
 
 
 class PartKind(Enum):
@@ -53,6 +54,7 @@ class CallParser:
 
     def __init__(self, call_format: CallFormat) -> None:
         self.calls: list[ParsedCall] = []
+        self._call_format = call_format
         self._syntax = syntax = call_format.tool_format.syntax
         self._trigger = syntax.trigger or MARKER_TEXT
         self._text_phase = _Phase.TEXT if call_format.has_free_text and syntax.allows_leading_text else _Phase.PLAIN
@@ -93,13 +95,21 @@ class CallParser:
         return parts
 
     def _match_start(self, text: str, is_final: bool) -> str:
-        start = text.lstrip()
-        if start.startswith(self._trigger):
+        start, call_format = text.lstrip(), self._call_format
+        trigger = self._trigger
+        if call_format.trigger_includes_name:
+            name = _TOOL_NAME.match(start, len(trigger))
+            trigger += (name[0] if name else "f") + self._syntax.arguments_prefix  # Without a name, nothing matches.
+        if start.startswith(trigger):
             self._phase, self._content = _Phase.HEADER, []
             return start[len(self._trigger) :]
         self._content.append(text[: len(text) - len(start)])
-        if self._trigger.startswith(start) and not is_final:
+        if trigger.startswith(start) and not is_final:
             self._held_text = start
+            return ""
+        is_marker = self._syntax.allows_leading_text and not call_format.has_free_text and trigger.startswith(start)
+        if is_marker or call_format.is_required:  # The answer was cut inside a marker.
+            self._content = []
             return ""
         self._phase, text, self._content = self._text_phase, self.content + start, []
         return text

@@ -21,7 +21,8 @@ def build_settlement(summary: StreamSummary, *, is_undelivered: bool, diagnosis:
         summary.info.wallet_id,
         end_reason=summary.end.reason,
         replaced_worker_ids=tuple(sorted({entry.worker_id for entry in summary.assignments} - {last_worker_id})),
-        is_undelivered=is_undelivered,
+        # With tokens, it means that the schema became too expensive. The caller chose that, so the budget applies.
+        is_undelivered=is_undelivered or (summary.end.reason == "invalid_prompt" and summary.token_count > 0),
         diagnosis=diagnosis,
         unpaid_causes=() if payee_id and len(summary.assignments) == 1 else tuple(find_unpaid_causes(summary).items()),
     )
