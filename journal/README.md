@@ -125,6 +125,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Loaded weights](llama-weights.md) | Evidence that a server has loaded what its files hold now |
 | [Probing a llama-server](llama-probe.md) | Verifying a server that cannot be inspected, by its log probabilities |
 | [Probing every llama-server](llama-admission.md) | Why inspection no longer replaces the probe, and a tolerance that follows a server's rounding |
+| [Literal prompts](literal-prompts.md) | Placeholders for control tokens and numbers, and audits between workers of two releases |
 | [JSON output](json-output.md) | A grammar that survives a handoff, and who samples |
 | [Tool calls and schemas](structured-output.md) | One grammar per request, verification in child processes, and calls parsed from the journal |
 | [Capabilities](capabilities.md) | Streams that only some workers can serve |

@@ -26,6 +26,7 @@ from nobleflow.protocol.credentials import ApiKey
 from nobleflow.protocol.errors import ErrorCode, RequestError
 from nobleflow.protocol.generation import (
     GRAMMAR,
+    LITERAL_PROMPTS_CLUSTER_VERSION,
     MAX_ANSWER_TOKENS,
     ChatMessage,
     GenerationRequest,
@@ -201,7 +202,7 @@ class ParsedRequest:
         new_stream.required_capability, new_stream.has_expensive_grammar = GRAMMAR, compilation.is_expensive
         return build_call_format(task)
 
-    def apply_model(self, model: ModelConfig) -> None:
+    def apply_model(self, model: ModelConfig, cluster_version: int) -> None:
         """Set the token limits and the sampling defaults, or raise RequestError if the request does not fit `model`."""
         min_token_count, estimate = _count_prompt_tokens(self._generation_request.messages, self._token_id_count)
         if self.new_stream.required_capability:
@@ -221,7 +222,8 @@ class ParsedRequest:
             seed, draw = divmod(int.from_bytes(os.urandom(8)), 1 << 32)
             if request.seed is None or request.seed % (1 << 32) == _RANDOM_SEED:
                 request = msgspec.structs.replace(request, seed=seed % _RANDOM_SEED)
-            request = msgspec.structs.replace(request, is_auditable=True)
+            is_literal = cluster_version >= LITERAL_PROMPTS_CLUSTER_VERSION
+            request = msgspec.structs.replace(request, is_auditable=True, allows_literal_prompt=is_literal)
             is_drawn = draw < model.audit.sample_ratio * (1 << 32)
             self.new_stream.audit = StreamAudit(is_drawn, is_enforced=model.audit.limits is not None)
         if request is not self._generation_request:
