@@ -1,6 +1,6 @@
 """Which settings a running router can change, and which must be equal on all routers."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -22,6 +22,8 @@ RELOADABLE_SETTINGS = (
 )
 SHARED_LIMITS = ("max_request_bytes", "max_wallet_prompt_bytes", "resume_window_seconds", "retention_seconds")
 """A client that fails over would notice a difference in these, as in `models` and `cors_origins`."""
+_TABLE_SUFFIX = ":table"
+"""Releases before 0.7.0 compare a table's whole JSON, which differs once it gains a field. So it has another name."""
 
 
 def merge_reloadable_settings(running: RouterConfig, loaded: RouterConfig) -> RouterConfig:
@@ -42,5 +44,21 @@ def describe_shared_settings(config: RouterConfig, vocabularies: Mapping[str, Vo
     for model in config.models:
         fields = asdict(model) | {"vocabulary": vocabularies[model.name].digest.hex()}
         del fields["name"], fields["vocabulary_file"]
-        values |= {f"models.{model.name}.{name}": value for name, value in fields.items()}
-    return {name: msgspec.json.encode(value, order="deterministic").decode() for name, value in values.items()}
+        for name, value in fields.items():
+            values[f"models.{model.name}.{name}{_TABLE_SUFFIX * isinstance(value, msgspec.Struct)}"] = value
+    return {name: _encode_value(value) for name, value in values.items()}
+
+
+def flatten_setting(name: str, json_value: str) -> Iterator[tuple[str, str]]:
+    """Yield a setting of any release's `describe_shared_settings`, with each field of a table as one of its own."""
+    name = name.removesuffix(_TABLE_SUFFIX)
+    if json_value.startswith("{"):
+        yield name, '"set"'
+        for field_name, value in msgspec.json.decode(json_value).items():
+            yield from flatten_setting(f"{name}.{field_name}", _encode_value(value))
+    else:
+        yield name, json_value
+
+
+def _encode_value(value: object) -> str:
+    return msgspec.json.encode(value, order="deterministic").decode()

@@ -31,6 +31,9 @@ if sys.argv[1] < "0.5.0":
 else:
     from tests.support.integration.probe import Probe
     from tests.support.waiting import wait_until
+if sys.argv[1] >= "0.6.0":
+    from nobleflow.protocol.keys import KeyLimits
+    from nobleflow.protocol.ledger import SetKeyLimits
 
 BALANCE = 100_000
 MESSAGES = [{"role": "user", "content": "Tell me about the tide."}]
@@ -83,6 +86,18 @@ class Recorder:
         await probe.wait_for_settlement(receipt)
         assert (await probe.send_request("DELETE", f"/v1/responses/{receipt}")).status == 200
         self.accounts["deleted"] = {"receipt": receipt, "api_key": probe.wallet.api_key}
+        await probe.close()
+
+    async def record_partial_reservation(self):
+        """Its key's budget pays for less than a default answer, so the reservation has been extended."""
+        cluster = self.probe.cluster
+        probe = Probe(cluster, await cluster.create_wallet(BALANCE), BALANCE)
+        limits = KeyLimits(requests_per_minute=60, budget=OPEN_MAX_TOKENS)
+        await cluster.ledger_client.execute(SetKeyLimits(probe.wallet.wallet_id, "default", limits))
+        stream = await probe.start_stream(None)
+        await wait_until(lambda: len(stream.texts) > OPEN_MAX_TOKENS // 4)
+        await stream.disconnect()
+        self.accounts["partial"] = {"wallet": probe.wallet, "receipt": stream.receipt, "budget": limits.budget}
         await probe.close()
 
     async def record_finished_streams(self, prefix):
@@ -176,6 +191,8 @@ class Recorder:
         other_probe = await self.record_accounts()
         if sys.argv[1] >= "0.4.0":
             await self.record_deleted_response()
+        if sys.argv[1] >= "0.6.0":
+            await self.record_partial_reservation()
         unread = await other_probe.start_stream(1000)
         await unread.disconnect()
         self.accounts["unread"] = {"receipt": unread.receipt, "texts": unread.texts}

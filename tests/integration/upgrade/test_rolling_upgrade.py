@@ -1,13 +1,16 @@
-"""Upgrades from 0.5.0 one node at a time under load, turns back halfway, upgrades again and finalizes."""
+"""Upgrades from 0.5.0 and 0.6.0 one node at a time under load, turns back halfway, upgrades again and finalizes."""
 
 import asyncio
+import contextlib
 import itertools
+import json
 import signal
 import subprocess
 import sys
 import tarfile
 import time
 import uuid
+from functools import partial
 from pathlib import Path
 
 import httpx2
@@ -20,6 +23,7 @@ from benchmarks.ledger_load import fetch_node_statuses
 from nobleflow.api.operations import ClusterStatus
 from nobleflow.ledger.node.server_config import LEDGER_USER
 from nobleflow.ledger.storage.postgres_log import HAS_LOG
+from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.ledger_scenarios import fetch_value
@@ -35,18 +39,41 @@ TIMEOUT_SECONDS = 120
 MAX_STALL_SECONDS = 2
 CURRENT_SOURCE = Path(nobleflow.__file__).parents[1]
 CONNECTION_ERRORS = httpx2.TransportError, openai.APIConnectionError
+FINGERPRINT_PARTS = {"model_file": "a" * 16, "chat_template": "b" * 16, "sample_prompts": "c" * 16, "context_tokens": 8}
 
 # A group starts before the single tests, and this one takes nearly as long as the whole real-time step.
 pytestmark = [pytest.mark.real_time, pytest.mark.xdist_group("upgrade")]
 
 
-@pytest.fixture
-def previous_source(tmp_path):
-    """The entry for PYTHONPATH of release 0.5.0. See scripts/write-upgrade-fixtures."""
-    with tarfile.open(Path(__file__).with_name("0.5.0-source.tar.xz")) as archive:
-        archive.extractall(directory := tmp_path / "previous-source", filter="data")
+def extract_source(release, directory):
+    """Return the release's entry for PYTHONPATH. See scripts/write-upgrade-fixtures."""
+    with tarfile.open(Path(__file__).with_name(f"{release}-source.tar.xz")) as archive:
+        archive.extractall(directory, filter="data")
     subprocess.run(["env", f"PYTHONPATH={directory}", sys.executable, "-m", "nobleflow", "compile"], check=True)
     return directory
+
+
+@pytest.fixture
+def previous_source(tmp_path):
+    return extract_source("0.5.0", tmp_path / "previous-source")
+
+
+@pytest.fixture
+def start_earlier_probe(start_probe, monkeypatch):
+    """The model's entry has tables, as one from `nobleflow fingerprint` has."""
+
+    async def start(source, **fields):
+        entry = {name: getattr(SIMULATED_MODEL, name) for name in ("name", "fingerprint", "context_tokens")}
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", str(source))
+            return await start_probe(
+                ledger="postgres",
+                worker_count=3,
+                worker_options={"slots": 12, "decode_tokens_per_second": 40},
+                router_options={"models": json.dumps([entry | fields])},
+            )
+
+    return start
 
 
 @pytest.fixture
@@ -157,11 +184,44 @@ async def wait_for_health(cluster):
     headers = {"Authorization": f"Bearer {cluster.admin_token}"}
     async with httpx2.AsyncClient(headers=headers, timeout=TIMEOUT_SECONDS, trust_env=False) as client:
 
-        async def is_healthy():
-            response = await client.get(f"{cluster.router_urls[0]}/admin/status")
-            return msgspec.json.decode(response.content, type=ClusterStatus).is_healthy()
+        async def is_healthy(url):
+            status = msgspec.json.decode((await client.get(f"{url}/admin/status")).content, type=ClusterStatus)
+            assert status.differing_settings == []
+            return status.is_healthy()
 
-        await wait_until(is_healthy, TIMEOUT_SECONDS, interval_seconds=0.2)
+        for url in cluster.router_urls:
+            await wait_until(partial(is_healthy, url), TIMEOUT_SECONDS, interval_seconds=0.2)
+
+
+@contextlib.asynccontextmanager
+async def run_load(probe, config_file, port, record_property):
+    """Yield an SdkLoad through HAProxy. Afterwards, check that each call was exact and charged once."""
+    config = build_plaintext_config(port, [router.address for router in probe.cluster.routers])
+    config_file.write_text(config + "    http-response set-header Router-Port %sp\n")
+    sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=probe.wallet.api_key, max_retries=8)
+    async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", config_file), sdk:
+        load = SdkLoad(sdk, probe.cluster.model)
+        try:
+            await load.wait_for_calls()
+            yield load
+        finally:
+            await load.stop()
+
+    for name in ("max_stall_seconds", "max_first_token_seconds", "repeated_chat_count"):
+        record_property(name, getattr(load, name))
+        print(f"{name}={getattr(load, name):.2f} in {len(load.texts)} calls")
+    assert load.max_stall_seconds < MAX_STALL_SECONDS
+    await probe.verify_balance(TOKEN_COUNT * len(load.texts))
+    for receipt, text in load.texts.items():
+        assert text == await read_journal_text(probe, receipt)
+
+
+async def restart_in_turn(cluster, load, nodes, source):
+    for node in nodes:
+        await stop_node(node)
+        await start_release(cluster, node, source)
+        await wait_for_health(cluster)
+        await load.wait_for_calls()
 
 
 async def finalize_upgrade(cluster, expected_code=0):
@@ -200,24 +260,14 @@ def read_files(directory):
 
 @pytest.mark.timeout(1200)
 async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
-    start_probe, previous_source, tmp_path, allocate_port, record_property, monkeypatch
+    start_probe, start_earlier_probe, previous_source, tmp_path, allocate_port, record_property
 ):
-    with monkeypatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(previous_source))
-        probe = await start_probe(
-            ledger="postgres", worker_count=3, worker_options={"slots": 12, "decode_tokens_per_second": 40}
-        )
-    cluster, port = probe.cluster, allocate_port()
+    probe = await start_earlier_probe(previous_source, fingerprint_parts=FINGERPRINT_PARTS)
+    cluster = probe.cluster
     routers, ledger_nodes = cluster.routers, cluster.ledger_nodes
-    config = build_plaintext_config(port, [router.address for router in routers])
-    (tmp_path / "haproxy.cfg").write_text(config + "    http-response set-header Router-Port %sp\n")
 
     async def replace_releases(nodes, source):
-        for node in nodes:
-            await stop_node(node)
-            await start_release(cluster, node, source)
-            await wait_for_health(cluster)
-            await load.wait_for_calls()
+        await restart_in_turn(cluster, load, nodes, source)
 
     async def crash_router(candidates, source):
         """SIGKILL a router that serves chat calls, and a stream without max_tokens of a small wallet.
@@ -252,49 +302,35 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
         statuses = (await fetch_node_statuses(cluster)).values()
         return [status.has_left_patroni and not status.is_patroni_running for status in statuses] == [True] * 3
 
-    sdk = openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key=probe.wallet.api_key, max_retries=8)
-    async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"), sdk:
-        load = SdkLoad(sdk, cluster.model)
-        try:
-            await load.wait_for_calls()
-            # The primary is last, so an upgraded node is promoted and expands the schema.
-            primary = await wait_until(find_primary, TIMEOUT_SECONDS)
-            standbys = [node for node in ledger_nodes if node is not primary]
-            await replace_releases([*standbys, primary, *routers[:2]], CURRENT_SOURCE)
-            assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr
+    async with run_load(probe, tmp_path / "haproxy.cfg", allocate_port(), record_property) as load:
+        # The primary is last, so an upgraded node is promoted and expands the schema.
+        primary = await wait_until(find_primary, TIMEOUT_SECONDS)
+        standbys = [node for node in ledger_nodes if node is not primary]
+        await replace_releases([*standbys, primary, *routers[:2]], CURRENT_SOURCE)
+        assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr
 
-            crashed_router, reserved_credits = await crash_router(routers[:2], previous_source)
-            assert reserved_credits == SMALL_BALANCE
-            await replace_releases([*{*routers[:2]} - {crashed_router}, *ledger_nodes], previous_source)
+        crashed_router, reserved_credits = await crash_router(routers[:2], previous_source)
+        assert reserved_credits == SMALL_BALANCE
+        await replace_releases([*{*routers[:2]} - {crashed_router}, *ledger_nodes], previous_source)
 
-            await replace_releases([*routers, *ledger_nodes[:2]], CURRENT_SOURCE)
-            status = await run_json_command(cluster, "status")
-            ranges = [node["versions"] for node in status["routers"] + status["ledger_nodes"]]
-            assert (status["cluster_version"], ranges) == (1, [list(SUPPORTED_VERSIONS)] * 5 + [[1, 1]])
-            assert ledger_nodes[2].address in (await finalize_upgrade(cluster, expected_code=1)).stderr
-            await replace_releases(ledger_nodes[2:], CURRENT_SOURCE)
+        await replace_releases([*routers, *ledger_nodes[:2]], CURRENT_SOURCE)
+        status = await run_json_command(cluster, "status")
+        ranges = [node["versions"] for node in status["routers"] + status["ledger_nodes"]]
+        assert (status["cluster_version"], ranges) == (1, [list(SUPPORTED_VERSIONS)] * 5 + [[1, 1]])
+        assert ledger_nodes[2].address in (await finalize_upgrade(cluster, expected_code=1)).stderr
+        await replace_releases(ledger_nodes[2:], CURRENT_SOURCE)
 
-            assert not any(status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values())
-            assert not await close_key(probe) and not await has_ledger_log(ledger_nodes[0])
-            await finalize_upgrade(cluster)
-            await wait_until(have_ledger_nodes_left_patroni, TIMEOUT_SECONDS, interval_seconds=0.2)
-            await wait_for_health(cluster)
-            assert (await run_json_command(cluster, "status"))["cluster_version"] == SUPPORTED_VERSIONS.newest
-            assert await close_key(probe)
-            await wait_until(lambda: has_ledger_log(ledger_nodes[0]), TIMEOUT_SECONDS, interval_seconds=0.2)
-            _, reserved_credits = await crash_router(routers, CURRENT_SOURCE)
-            assert 0 < reserved_credits < SMALL_BALANCE
-            await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)
-        finally:
-            await load.stop()
-
-    for name in ("max_stall_seconds", "max_first_token_seconds", "repeated_chat_count"):
-        record_property(name, getattr(load, name))
-        print(f"{name}={getattr(load, name):.2f} in {len(load.texts)} calls")
-    assert load.max_stall_seconds < MAX_STALL_SECONDS
-    await probe.verify_balance(TOKEN_COUNT * len(load.texts))
-    for receipt, text in load.texts.items():
-        assert text == await read_journal_text(probe, receipt)
+        assert not any(status.has_left_patroni for status in (await fetch_node_statuses(cluster)).values())
+        assert not await close_key(probe) and not await has_ledger_log(ledger_nodes[0])
+        await finalize_upgrade(cluster)
+        await wait_until(have_ledger_nodes_left_patroni, TIMEOUT_SECONDS, interval_seconds=0.2)
+        await wait_for_health(cluster)
+        assert (await run_json_command(cluster, "status"))["cluster_version"] == SUPPORTED_VERSIONS.newest
+        assert await close_key(probe)
+        await wait_until(lambda: has_ledger_log(ledger_nodes[0]), TIMEOUT_SECONDS, interval_seconds=0.2)
+        _, reserved_credits = await crash_router(routers, CURRENT_SOURCE)
+        assert 0 < reserved_credits < SMALL_BALANCE
+        await replace_releases([routers[0], await wait_until(find_primary, TIMEOUT_SECONDS)], CURRENT_SOURCE)
 
     await stop_node(ledger_nodes[0])
     await start_release(cluster, ledger_nodes[0], previous_source)
@@ -310,6 +346,40 @@ async def test_rolling_upgrade_fails_no_call_and_can_turn_back(
     await probe.verify_balance(TOKEN_COUNT * len(load.texts))
     await cluster.kill(ledger_nodes[:1])
     ledger_nodes[0].pop_unplanned_exits()
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.xdist_group("from version 2")
+async def test_rolling_upgrade_from_version_2_fails_no_call_and_can_turn_back(
+    start_earlier_probe, tmp_path, allocate_port, record_property
+):
+    source = extract_source("0.6.0", tmp_path / "previous-source")
+    probe = await start_earlier_probe(
+        source,
+        fingerprint_parts=FINGERPRINT_PARTS | {"tool_prompts": "d" * 16},
+        sampling={"top_p": 0.9},
+        price={"worker_share_percent": 70},
+    )
+    cluster = probe.cluster
+    routers, ledger_nodes = cluster.routers, cluster.ledger_nodes
+    async with run_load(probe, tmp_path / "haproxy.cfg", allocate_port(), record_property) as load:
+        await restart_in_turn(cluster, load, [*ledger_nodes, routers[0]], CURRENT_SOURCE)
+        await restart_in_turn(cluster, load, [routers[0], ledger_nodes[0]], source)
+        await restart_in_turn(cluster, load, [ledger_nodes[0], *routers[:2]], CURRENT_SOURCE)
+        assert routers[2].node_id in (await finalize_upgrade(cluster, expected_code=1)).stderr
+        await restart_in_turn(cluster, load, routers[2:], CURRENT_SOURCE)
+        assert (await run_json_command(cluster, "status"))["cluster_version"] == 2
+
+        await finalize_upgrade(cluster)
+
+        await wait_for_health(cluster)
+        await load.wait_for_calls()
+        assert (await run_json_command(cluster, "status"))["cluster_version"] == SUPPORTED_VERSIONS.newest
+    await stop_node(routers[0])
+    await start_release(cluster, routers[0], source)
+    assert await routers[0].wait_for_exit() == 2
+    assert f"cluster_version={SUPPORTED_VERSIONS.newest}" in routers[0].read_log()
+    routers[0].pop_unplanned_exits()
 
 
 async def test_raised_version_outlasts_restarts_old_disks_and_a_restored_ledger(start_cluster, later_source):

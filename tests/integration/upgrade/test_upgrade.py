@@ -12,6 +12,7 @@ import pytest
 
 from nobleflow.localcluster import Wallet
 from nobleflow.protocol.ledger import Deposit, ListRevocations
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 from tests.conftest import ClusterFactory
 from tests.integration.ledger.standalone_postgres import run_standalone_postgres
 from tests.integration.ledger.support import SMALL_SERVER
@@ -98,20 +99,31 @@ async def verify_stored_prompts(probe: Probe, cases: Document) -> None:
         assert response.document["usage"]["input_tokens"] > case["document"]["usage"]["input_tokens"] + 30, name
 
 
-async def finalize_upgrade(probe: Probe) -> None:
+async def verify_partial_reservation(probe: Probe, case: Document) -> None:
+    """The open answer runs to the end of its key's budget, which then refuses another."""
+    stream = probe.resume_stream(case["receipt"])
+    assert await stream.wait_for_end() == build_done(case["budget"])
+    await probe.verify_streams(stream)
+    response = await probe.send_request("POST", "/v1/streams", json=probe.build_body(1))
+    assert (response.status, response.document["error"]["code"]) == (402, "budget_exceeded")
+
+
+async def finalize_upgrade(probe: Probe, stored_version: int) -> None:
     """A router refuses that until all others have answered it, which may take a moment after their restart."""
     token = probe.cluster.admin_token
-    assert (await probe.get_document("/admin/status", token=token))["cluster_version"] == 1
+    assert (await probe.get_document("/admin/status", token=token))["cluster_version"] == stored_version
 
     async def is_finalized() -> bool:
         return (await probe.send_request("POST", "/admin/upgrade/finalize", token=token)).status == 200
 
     await wait_until(is_finalized, TIMEOUT_SECONDS, interval_seconds=0.2)
-    await wait_until(lambda: "switched to the log" in probe.cluster.ledger_nodes[0].read_log(), TIMEOUT_SECONDS)
+    assert (await probe.get_document("/admin/status", token=token))["cluster_version"] == SUPPORTED_VERSIONS.newest
+    if stored_version == 1:
+        await wait_until(lambda: "switched to the log" in probe.cluster.ledger_nodes[0].read_log(), TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize(("ledger", "process_count"), [("sqlite", 1), ("postgres", 2)])
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 async def test_data_of_an_earlier_release_opens_whole(
     start_cluster: ClusterFactory, allocate_port, tmp_path, monkeypatch, release: str, ledger: str, process_count: int
 ) -> None:
@@ -142,6 +154,10 @@ async def test_data_of_an_earlier_release_opens_whole(
 
         streams = await asyncio.gather(*(verify_case(probe, *item) for item in expected["cases"].items()))
         await probe.verify_streams(*streams)
+        if partial := expected["accounts"].get("partial"):
+            limited_probe = Probe(cluster, Wallet(*partial["wallet"]), expected["balance"])
+            resources.push_async_callback(limited_probe.close)
+            await verify_partial_reservation(limited_probe, partial)
 
         await cluster.kill(cluster.routers)
         for router in cluster.routers:
@@ -160,8 +176,8 @@ async def test_data_of_an_earlier_release_opens_whole(
         await cluster.wait_until_ready(cluster.routers)
         await probe.verify_streams(*streams)
 
-        # Finalizing moves the wallets from the ledger's tables to its log.
-        await finalize_upgrade(probe)
+        # From version 1, finalizing moves the wallets from the ledger's tables to its log.
+        await finalize_upgrade(probe, stored_version=2 if release == "0.6.0" else 1)
         await asyncio.gather(*(verify_case(probe, *item) for item in expected["cases"].items()))
         await probe.verify_streams(*streams)
         await verify_accounts(other_probe, expected["accounts"])

@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 
 from nobleflow.api.operations import ClusterStatus, SettingValue
 from nobleflow.cli import operations
+from nobleflow.protocol.generation import FingerprintParts
 from nobleflow.protocol.vocabulary import VocabularyFile
 from nobleflow.router.admin.cluster_status import find_differing_settings
 from nobleflow.router.config_changes import describe_shared_settings
@@ -124,6 +125,24 @@ def test_routers_differ_in_values_but_not_in_order_paths_or_local_settings(watch
         SettingValue("models.first.default_max_tokens", "2000", ["a", "b"]),
         SettingValue("models.first.default_max_tokens", "5", ["c"]),
     ]
+
+
+def test_table_that_gained_a_field_differs_from_an_earlier_release_only_in_its_values(watcher):
+    config, name = watcher.state.config, "models.first.fingerprint_parts"
+    model = replace(config.models[0], fingerprint_parts=FingerprintParts("a", "b", "c", 64))
+    settings = describe_shared_settings(replace(config, models=(model,)), watcher.state.vocabularies)
+    earlier_value = '{"chat_template":"b","context_tokens":64,"model_file":"a","model_options":[],"sample_prompts":"c"}'
+
+    def compare(value):
+        return find_differing_settings([("earlier", {name: value}), ("later", settings)])
+
+    assert name not in settings, "an earlier router would compare the whole table"
+    assert compare(earlier_value) == []
+    assert compare(earlier_value.replace("64", "32")) == [
+        SettingValue(f"{name}.context_tokens", "32", ["earlier"]),
+        SettingValue(f"{name}.context_tokens", "64", ["later"]),
+    ]
+    assert compare("null") == [SettingValue(name, '"set"', ["later"]), SettingValue(name, "null", ["earlier"])]
 
 
 @pytest.mark.parametrize(

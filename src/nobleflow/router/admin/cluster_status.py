@@ -23,6 +23,7 @@ from nobleflow.protocol.secret_versions import find_outdated_versions
 from nobleflow.router.admin.process_status import DRAIN_CHECK, PROCESSES_CHECK, ProcessStatus
 from nobleflow.router.admin.segment_copies import SegmentFaults
 from nobleflow.router.admin.segment_inventory import InventoryFaults
+from nobleflow.router.config_changes import flatten_setting
 from nobleflow.streams.metrics import STALL_BUCKET_SECONDS
 
 MAX_LISTED_SEGMENTS = 100
@@ -103,7 +104,7 @@ def find_differing_settings(process_settings: Iterable[tuple[str, Mapping[str, s
     """
     router_ids: defaultdict[str, defaultdict[str, set[str]]] = defaultdict(lambda: defaultdict(set))
     for router_id, settings in process_settings:
-        for setting, value in settings.items():
+        for setting, value in itertools.chain(*itertools.starmap(flatten_setting, settings.items())):
             router_ids[setting][value].add(router_id)
     return [
         SettingValue(setting, value, sorted(ids))
