@@ -1,7 +1,12 @@
-"""Routers report a ledger that comes back empty or restored, and only such a one."""
+"""Routers report a ledger that comes back empty or restored, and use an empty one only after its confirmation."""
+
+import re
+
+import aiohttp
 
 from nobleflow.protocol.ledger import Deposit
 from nobleflow.router.runtime.ledger_progress import read_progress
+from tests.support.integration.commands import run_command
 from tests.support.integration.probe import ProbeFactory
 from tests.support.waiting import wait_until
 
@@ -37,13 +42,35 @@ async def test_routers_that_restart_with_the_ledger_report_an_empty_one(start_pr
     await wait_until(lambda: all(MESSAGE in router.read_log() for router in cluster.routers))
 
 
+async def test_router_that_lost_its_disk_with_the_ledger_refuses_it_like_the_others(start_probe: ProbeFactory) -> None:
+    probe = await start_probe()
+    cluster, routers = probe.cluster, probe.cluster.routers
+    id_files = [router.data_directory / "ledger-id" for router in routers]
+    ledger_id = id_files[0].read_text().strip()
+    await cluster.restart(cluster.ledger_nodes[0], disk="empty")
+    await cluster.restart(routers[0], disk="empty")
+    await wait_until(lambda: all(MESSAGE in router.read_log() for router in routers), 60)
+    assert re.findall(r"ledger confirm (\w+)", routers[0].read_log()) == [ledger_id]
+    headers = {"Authorization": f"Bearer {probe.wallet.api_key}"}
+    async with probe.session.get(
+        f"{routers[0].url}/v1/wallet", headers=headers, timeout=aiohttp.ClientTimeout(60)
+    ) as response:
+        assert response.status == 503
+
+    await run_command("ledger", "confirm", ledger_id, "--force", "--data-dir", cluster.config.directory)
+
+    await wait_until(lambda: all(ledger_id not in path.read_text() for path in id_files), 60)
+    await cluster.wait_until_ready(routers)
+    assert (await probe.send_request("GET", "/v1/wallet")).status == 401
+
+
 async def test_restarted_routers_report_a_rollback_after_a_larger_deposit(start_cluster):
     cluster = await start_cluster()
     ledger, [ledger_node] = cluster.ledger_client, cluster.ledger_nodes
     await cluster.create_wallet(100, "alice")
     await cluster.save_snapshot(ledger_node)
     await ledger.execute(Deposit("alice", "lost", 500), timeout_seconds=60)
-    progress = dict(ledger.commit_counts)
+    progress = dict(ledger.known_ledger.commit_counts)
     paths = [router.data_directory / "process-0" / "ledger-progress" for router in cluster.routers]
     await wait_until(lambda: all(read_progress(path) == progress for path in paths), timeout_seconds=60)
 

@@ -70,6 +70,11 @@ GATED_CHANGES = {
         f"protocol.ledger.{name}.kind has the ungated addition 'restoration'": 3
         for name in ("Transfer", "ListTransfers")
     },
+    # `upgrade finalize` sends the first only if every service supports version 3. An operator sends the second to a
+    # service that has refused a router of that release.
+    **{
+        f"ledger operation has the ungated addition tag={tag}": 3 for tag in ("raise_cluster_version", "confirm_ledger")
+    },
     # Only the log suspends a worker.
     **{
         f"{field} has the ungated addition {kind!r}": 2

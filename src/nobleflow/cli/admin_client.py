@@ -49,6 +49,8 @@ class AdminClient:
         self.router_urls = resolve_router_urls(
             access.router_url, access.data_dir, allow_plaintext=access.allow_plaintext
         )
+        self.has_unknown_outcome = False
+        """Whether a router may have received a request, and has neither completed nor refused it."""
         self._allow_plaintext = access.allow_plaintext
         admin_token = resolve_admin_token(access.admin_token, access.secrets_file, access.data_dir)
         self._authorization = f"Bearer {admin_token}"
@@ -80,8 +82,11 @@ class AdminClient:
                 if error.code < 500:
                     exit_code = ExitCode.INVALID if error.code in (400, 401) else ExitCode.FAILURE
                     raise CommandError(message, exit_code) from None
+                self.has_unknown_outcome = True
                 failures.append(f"{url}: {message}")
             except (OSError, http.client.HTTPException, ValueError) as error:
+                # urllib wraps only the errors that occur before the request is sent completely.
+                self.has_unknown_outcome |= not isinstance(error, urllib.error.URLError)
                 failures.append(f"{url}: {error}")
         raise CommandError(f"no router answered ({'; '.join(failures)})", ExitCode.UNREACHABLE)
 

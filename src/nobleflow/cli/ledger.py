@@ -45,7 +45,7 @@ from nobleflow.network.tasks import run_background_tasks
 from nobleflow.network.tls import create_operator_context, create_server_context, require_tls_outside_loopback
 from nobleflow.network.version_file import load_cluster_version
 from nobleflow.protocol.identifiers import parse_receipt
-from nobleflow.protocol.ledger import Audit, GetReceipts, ReleaseReceipt
+from nobleflow.protocol.ledger import Audit, ConfirmLedger, GetReceipts, ReleaseReceipt
 from nobleflow.protocol.versions import ClusterVersion
 
 app = typer.Typer()
@@ -151,6 +151,21 @@ def run_audit(
         print_error(violation)
     if report.violations:
         raise typer.Exit(ExitCode.UNHEALTHY)
+
+
+@ledger_app.command("confirm")
+@expand_option_groups
+def confirm_ledger(
+    ledger: LedgerAccess,
+    replaced_id: Annotated[str, typer.Argument(help="The id of the lost ledger, from a router's log.")],
+    force: ForceOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Give up a lost ledger: let the routers that expect it use the one that runs now."""
+    if not force:
+        typer.confirm("Its balances and unsettled answers will be lost. Continue?", abort=True, err=True)
+    ledger.execute(ConfirmLedger(replaced_id))
+    print_record({"replaced_id": replaced_id}, as_json=as_json)
 
 
 @ledger_app.command("release")

@@ -179,11 +179,18 @@ def finalize_upgrade(admin: AdminAccess, force: ForceOption = False, as_json: Js
     """Raise the cluster version to the newest that the installed release supports. No node can turn back afterwards.
 
     Every router that is not retired and every ledger node must run that release. Otherwise nothing changes.
+    Exit code 4 means that a node failed meanwhile, and that the version may have risen.
     """
     client = AdminClient(admin)
     if not force:
         typer.confirm("Earlier releases will refuse to start. Raise the cluster version?", abort=True, err=True)
-    result = client.send_request("POST", "/admin/upgrade/finalize", FinalizeResult, FINALIZE_TIMEOUT_SECONDS)
+    try:
+        result = client.send_request("POST", "/admin/upgrade/finalize", FinalizeResult, FINALIZE_TIMEOUT_SECONDS)
+    except CommandError as error:
+        if not client.has_unknown_outcome:
+            raise
+        advice = "an attempt that got no result may still raise the version, so turn no node back, and repeat this"
+        raise CommandError(f"{advice} (last attempt: {error})", ExitCode.UNHEALTHY) from error
     print_record(result, as_json=as_json)
     if result.unconfirmed_nodes:
         raise typer.Exit(ExitCode.UNHEALTHY)

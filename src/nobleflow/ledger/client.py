@@ -1,6 +1,7 @@
 """The ledger's client: finds the active service, batches operations and repeats them until they are answered."""
 
 import asyncio
+import dataclasses
 import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -10,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nobleflow.ledger.call_queue import Call, CallQueue, Lane
+from nobleflow.ledger.known_ledger import KnownLedger
 from nobleflow.network.link import Link, LinkOptions, connect_link
 from nobleflow.protocol.ledger import (
     MAX_BULK_ITEMS,
@@ -23,7 +25,6 @@ from nobleflow.protocol.ledger import (
     FindDeletions,
     FindFinishedReceipts,
     FinishedReceipts,
-    GetCommitCounts,
     GetReceipts,
     GetWallets,
     GetWorkerAccounts,
@@ -53,6 +54,7 @@ from nobleflow.protocol.ledger import (
     WithdrawReservation,
     WorkerAccount,
 )
+from nobleflow.protocol.versions import ClusterVersion
 
 LEDGER_SERVICE = "ledger/2"
 """The `LinkOptions.service` of the ledger's links. Changing it rules out a rolling upgrade."""
@@ -68,8 +70,6 @@ BULK_TIMEOUT_SECONDS = 60.0
 REFUSAL_RETRY_SECONDS = 10.0
 UNDECODABLE_RETRY_SECONDS = 1.0
 SCAN_RETRY_SECONDS = 0.25
-MAX_WRITER_COUNT = 16
-"""Of `LedgerClient.commit_counts`. A service has up to five writers."""
 
 logger = logging.getLogger(__name__)
 
@@ -98,6 +98,9 @@ class LedgerClient:
 
     `on_revocations` first gets all earlier revocations, and then each new one within about half a second.
     `confirm_revocations` gets each monotonic time as of which `on_revocations` has had all of them.
+
+    It uses only the ledger that it knows, or else the first that answers. A router stores that, and gives it as
+    `known_ledger`. Only then does a service get the client's cluster version before it has proved to be that ledger's.
     """
 
     def __init__(
@@ -106,8 +109,12 @@ class LedgerClient:
         link_options: LinkOptions,
         on_revocations: Callable[[Revocations], None] | None = None,
         confirm_revocations: Callable[[float], None] = lambda _: None,
+        known_ledger: KnownLedger | None = None,
     ) -> None:
-        self._endpoints = [_Endpoint(self, address, link_options) for address in addresses]
+        self.known_ledger = known_ledger or KnownLedger()
+        self._endpoints = [
+            _Endpoint(self, address, link_options, announces_version=known_ledger is not None) for address in addresses
+        ]
         self._link_options = link_options
         self._on_revocations = on_revocations
         self._confirm_revocations = confirm_revocations
@@ -120,9 +127,6 @@ class LedgerClient:
         self._waiting_since: float | None = time.monotonic()
         self._last_flush_time = 0.0
         self._flush_timer: asyncio.Handle | None = None
-        self.commit_counts: dict[bytes, int] = {}
-        """By writer id, oldest first: the commit markers that the ledger has reported since its last rollback."""
-        self.rollback_count = 0
         self._revocation_sequence = 0
         self._is_listing_revocations = False
         self._undecodable_reason = ""
@@ -263,15 +267,6 @@ class LedgerClient:
             self._waiting_since = None
             self._flush_calls(needs_heartbeat=True)
 
-    def check_commit_counts(self, expected_counts: dict[bytes, int], stored_counts: list[int]) -> None:
-        """Compare the response to a probe with what this client knew when it sent the probe."""
-        for (writer_id, expected_count), commit_count in zip(expected_counts.items(), stored_counts, strict=True):
-            if commit_count < expected_count and writer_id in self.commit_counts:
-                fields = {"writer_id": writer_id.hex(), "commit_count": commit_count, "expected_count": expected_count}
-                logger.critical("ledger was replaced by an empty or earlier one", extra=fields)
-                self.commit_counts.clear()
-                self.rollback_count += 1
-
     def handle_failure(self, endpoint: "_Endpoint") -> None:
         if endpoint is self._active_endpoint:
             logger.warning("ledger service lost", extra={"address": endpoint.address, "reason": endpoint.status})
@@ -301,10 +296,7 @@ class LedgerClient:
         if calls is None:
             return
         if response.writer_id:
-            known_count = self.commit_counts.pop(response.writer_id, 0)
-            self.commit_counts[response.writer_id] = max(known_count, response.commit_count)
-            if len(self.commit_counts) > MAX_WRITER_COUNT:
-                del self.commit_counts[next(iter(self.commit_counts))]
+            self.known_ledger.record_marker(response.writer_id, response.commit_count)
         if response.receipt_time and sent_at is not None:
             self._time_offset_seconds = response.receipt_time - time.monotonic()
         self._waiting_since = time.monotonic() if self._queue.has_batches_in_flight() else None
@@ -412,13 +404,21 @@ class LedgerClient:
 
 
 class _Endpoint:
-    """The link to one service. It connects only when the client looks for the active service."""
+    """The link to one service. It connects only when the client looks for the active service.
 
-    def __init__(self, client: LedgerClient, address: str, link_options: LinkOptions) -> None:
+    The link has a cluster version of its own, which the process adopts only once the service's ledger is verified.
+    """
+
+    def __init__(
+        self, client: LedgerClient, address: str, link_options: LinkOptions, *, announces_version: bool
+    ) -> None:
         self.address = address
         self.status = "no answer"
         self._client = client
         self._link_options = link_options
+        self._announces_version = announces_version
+        self._link_version = ClusterVersion()
+        self._is_verified = False
         self._link: Link | None = None
         self._connect_task: asyncio.Task[None] | None = None
         self._probe_time: float | None = None
@@ -426,6 +426,8 @@ class _Endpoint:
 
     def send_request(self, request: LedgerRequest) -> None:
         assert self._link is not None, f"address={self.address} has no link"
+        if self._is_verified or self._announces_version:
+            self._link_version.raise_to(self._link_options.cluster_version.value)
         self._link.send_frame(_encode_message(request))
 
     def send_probe(self) -> None:
@@ -433,9 +435,10 @@ class _Endpoint:
             if self._connect_task is None or self._connect_task.done():
                 self._connect_task = asyncio.create_task(self._connect())
         elif self._probe_time is None:
-            self._probe_time, self._counts_at_probe = time.monotonic(), dict(self._client.commit_counts)
-            payload = msgspec.Raw(_encode_message(GetCommitCounts(list(self._counts_at_probe))))
-            self.send_request(LedgerRequest(_PROBE_REQUEST_ID, [payload] if self._counts_at_probe else []))
+            known_ledger = self._client.known_ledger
+            self._probe_time, self._counts_at_probe = time.monotonic(), dict(known_ledger.commit_counts)
+            payload = msgspec.Raw(_encode_message(known_ledger.build_probe()))
+            self.send_request(LedgerRequest(_PROBE_REQUEST_ID, [payload]))
         else:
             self.check_link_timeout(time.monotonic() - self._probe_time)
 
@@ -466,21 +469,36 @@ class _Endpoint:
         if response.results is None:
             self._client.handle_refusal(self, response.request_id)
         elif is_probe:
-            if response.results and isinstance(result := response.results[0], CommitCounts):
-                self._client.check_commit_counts(self._counts_at_probe, result.counts)
-            self._client.handle_probe_success(self, probe_seconds)
+            if isinstance(answer := response.results[0], CommitCounts) and self._verify_ledger(answer):
+                self._client.handle_probe_success(self, probe_seconds)
         else:
             self._client.handle_results(response, response.results)
 
     def handle_close(self) -> None:
         self._link = None
-        self._probe_time = None
+        self._probe_time, self._is_verified = None, False
         self.status = "connection closed"
         self._client.handle_failure(self)
 
+    def _verify_ledger(self, answer: CommitCounts) -> bool:
+        refusal = self._client.known_ledger.verify_ledger(self._counts_at_probe, answer, self._link_version.value)
+        self.status, self._is_verified = refusal or self.status, refusal is None
+        self._adopt_link_version()
+        return self._is_verified
+
+    def _adopt_link_version(self) -> None:
+        """A service tells a version that this release lacks only if this release may have used its ledger."""
+        if self._is_verified or self._link_version.find_refusal():
+            self._link_options.cluster_version.raise_to(self._link_version.value)
+
     async def _connect(self) -> None:
+        own_version = self._link_options.cluster_version
+        initial_value = own_version.value if self._announces_version else own_version.supported.oldest
+        self._link_version = ClusterVersion(initial_value, own_version.supported)
+        self._link_version.listeners[self._adopt_link_version] = None
+        options = dataclasses.replace(self._link_options, cluster_version=self._link_version)
         try:
-            await connect_link(self.address, self._link_options, self._attach_link)
+            await connect_link(self.address, options, self._attach_link)
         except OSError as error:
             self.status = str(error) or type(error).__name__
 

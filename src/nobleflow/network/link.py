@@ -16,7 +16,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Protocol, cast
 
 import aiofastnet
@@ -61,6 +61,8 @@ class LinkOptions:
     max_write_buffer_bytes: int = 64 << 20
     cluster_version: ClusterVersion = field(default_factory=ClusterVersion)
     """Shared by all links of a process."""
+    select_version: Callable[[VersionRange], ClusterVersion] | None = None
+    """For a server: gets the versions that a client supports, and returns that link's `cluster_version`."""
 
 
 class VersionMismatchError(ConnectionError):
@@ -224,6 +226,9 @@ class Link(asyncio.BufferedProtocol):
         versions = frame[_NONCE_BYTES : _NONCE_BYTES + _VERSIONS.size]
         for start in range(_NONCE_BYTES + _VERSIONS.size, len(frame), _PROOF_BYTES):
             if secret := self._find_secret(frame[start : start + _PROOF_BYTES], "client", versions):
+                if select_version := self._options.select_version:
+                    client_versions = VersionRange(*_VERSIONS.unpack(versions)[:2])
+                    self._options = replace(self._options, cluster_version=select_version(client_versions))
                 self._sent_versions = self._encode_versions()
                 answer = self._sent_versions + self._compute_proof(secret, "server", self._sent_versions)
                 is_compatible = self._accept_versions(versions)  # First, so that the answer confirms the adoption.

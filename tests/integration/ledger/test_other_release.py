@@ -5,6 +5,7 @@ from nobleflow.ledger.client import LedgerUnavailableError
 from nobleflow.network.link import serve_links
 from nobleflow.protocol.ledger import (
     Audit,
+    CommitCounts,
     FindFinishedReceipts,
     FinishedReceipts,
     LedgerRequest,
@@ -20,7 +21,7 @@ from tests.support.waiting import wait_until
 
 
 class ScriptedService:
-    """Answers every operation with `result`."""
+    """Answers every operation with `result`, except for the probe."""
 
     def __init__(self, result):
         self.result = result
@@ -31,7 +32,8 @@ class ScriptedService:
 
     def receive_frame(self, payload):
         request = msgspec.msgpack.decode(payload, type=LedgerRequest)
-        self._link.send_frame(msgspec.msgpack.encode([request.request_id, [self.result] * len(request.operations), 0]))
+        result = self.result if request.request_id else CommitCounts([])
+        self._link.send_frame(msgspec.msgpack.encode([request.request_id, [result] * len(request.operations), 0]))
 
     def handle_close(self):
         pass

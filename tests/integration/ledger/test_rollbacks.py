@@ -35,4 +35,19 @@ async def test_lost_change_is_reported(database, allocate_port, operation, expec
         async with run_service(backup.create_storage(), port):
             await client.get_wallets(["alice"])
 
-    assert client.rollback_count == expected_rollback_count
+    assert client.known_ledger.rollback_count == expected_rollback_count
+
+
+async def test_lost_deposit_through_another_service_is_reported(postgres_database, allocate_port):
+    database, port = postgres_database, allocate_port()
+    async with Client([f"127.0.0.1:{port}"], LINK_OPTIONS) as client:
+        async with run_service(database.create_storage(), port):
+            await client.create_wallets(["alice"], 100)
+            backup = await copy_database(database)
+            async with run_ledger(database.create_storage(), allocate_port()) as other_client:
+                await other_client.execute(Deposit("alice", "lost", 500))
+            await client.get_wallets(["alice"])
+        async with run_service(backup.create_storage(), port):
+            await client.get_wallets(["alice"])
+
+    assert client.known_ledger.rollback_count == 1

@@ -70,7 +70,7 @@ def start_earlier_probe(start_probe, monkeypatch):
                 ledger="postgres",
                 worker_count=3,
                 worker_options={"slots": 12, "decode_tokens_per_second": 40},
-                router_options={"models": json.dumps([entry | fields])},
+                router_options={"models": json.dumps([entry | fields]), "simulate": []},
             )
 
     return start

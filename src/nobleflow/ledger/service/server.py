@@ -9,6 +9,7 @@ import logging
 import time
 from collections import defaultdict, deque
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import chain, islice
 from typing import NamedTuple
@@ -16,9 +17,11 @@ from typing import NamedTuple
 import msgspec
 
 from nobleflow.ledger.log.storage import LogStorage
+from nobleflow.ledger.metadata.identity_rules import LedgerIdentity
 from nobleflow.ledger.metadata.version_rules import VERSION_SUBJECT, check_version, store_version
 from nobleflow.ledger.service.activity import ServiceActivity, report_activity
 from nobleflow.ledger.service.batch_writer import BatchWriter
+from nobleflow.ledger.service.identity import load_identity, select_link_version
 from nobleflow.ledger.service.retention import (
     RetentionPolicy,
     count_running_time,
@@ -40,12 +43,13 @@ from nobleflow.protocol.ledger import (
     LedgerRequest,
     LedgerResponse,
     OperationError,
+    RaiseClusterVersion,
     Result,
     RetireSecret,
     ScanOperation,
     TransactionOperation,
 )
-from nobleflow.protocol.versions import ClusterVersion
+from nobleflow.protocol.versions import ClusterVersion, VersionRange
 
 BATCH_INTERVAL_SECONDS = 0.02
 """The least time between the starts of two batches. An idle service commits at once."""
@@ -91,6 +95,7 @@ async def serve_ledger(
     """Serve until cancelled, then close `storage`. Without `retention`, no receipt is ever deleted."""
     writer = BatchWriter(storage, writer_processes)
     service = LedgerService(storage, writer, retention, link_options.secrets, link_options.cluster_version)
+    link_options = replace(link_options, select_version=service.select_link_version)
     server = await serve_links(*parse_address(address), link_options, service.accept_link)
     logger.info("ledger service listening", extra={"address": address})
     tasks: list[asyncio.Task[None]] = [asyncio.create_task(writer.monitor_child()) for writer in writer_processes]
@@ -127,6 +132,7 @@ class LedgerService:
         cluster_version: ClusterVersion | None = None,
     ) -> None:
         self._cluster_version = cluster_version or ClusterVersion()
+        self._identity: LedgerIdentity | None = None
         self._secrets = secrets
         self._storage = storage
         self._scanner = Scanner(storage)
@@ -154,6 +160,9 @@ class LedgerService:
             has_damaged_page=self._storage.damage.is_confirmed,
             is_replaying=isinstance(self._storage, LogStorage) and self._storage.is_replaying,
         )
+
+    def select_link_version(self, client_versions: VersionRange) -> ClusterVersion:
+        return select_link_version(self._cluster_version, self._identity, client_versions)
 
     def accept_link(self, link: Link) -> "_Session":
         session = _Session(self, link)
@@ -250,9 +259,8 @@ class LedgerService:
         try:
             check_version(self._cluster_version.value)
             await self._writer.open()
-            if self._storage.is_new:
-                self._cluster_version.raise_to(self._cluster_version.supported.newest)
-            # The routers know a later version after `upgrade finalize`, and after a restore of the database.
+            await self._load_identity()
+            # The routers know a later version after a restore of the database.
             while (version := self._cluster_version.value) > self._storage.cluster_version:
                 check_version(version)
                 keys = StateKeys(fence_subjects={VERSION_SUBJECT})
@@ -261,6 +269,16 @@ class LedgerService:
             self._cluster_version.raise_to(self._storage.cluster_version)
         finally:
             self._opening_since = None
+
+    async def _load_identity(self) -> None:
+        """Close each link whose client must verify the ledger again, or whose handshake depends on the identity."""
+        previous, newest_version = self._identity, self._cluster_version.supported.newest
+        self._identity = identity = await load_identity(self._storage, previous, newest_version)
+        if identity != previous:
+            for session in self._sessions:
+                if previous or session.link.peer_versions.newest < newest_version:
+                    session.link.close()
+        self._cluster_version.raise_to(identity.initial_version)
 
     async def _wait_for_promotion_poll(self) -> None:
         self._has_work.clear()
@@ -326,7 +344,10 @@ class LedgerService:
                 break
         operations = list(chain.from_iterable(request.operations for request in requests))
         async with self._write_lock:
-            results = iter(await self._writer.commit_batch(operations))
+            batch_results = await self._writer.commit_batch(operations)
+        if RaiseClusterVersion in map(type, operations):
+            self._adopt_committed_version(operations, batch_results)
+        results = iter(batch_results)
         self._commit_count += bool(requests)
         responses: defaultdict[_Session, list[bytes]] = defaultdict(list)
         response = _build_response(0, None, self._writer)
@@ -339,6 +360,12 @@ class LedgerService:
         for session, payloads in responses.items():
             session.link.send_frames(payloads)
         return len(operations)
+
+    def _adopt_committed_version(self, operations: list[TransactionOperation], results: list[Result]) -> None:
+        """The links announce it before the responses."""
+        for operation, result in zip(operations, results, strict=True):
+            if isinstance(operation, RaiseClusterVersion) and not isinstance(result, OperationError):
+                self._cluster_version.raise_to(operation.version)
 
     async def _answer_scan(self, session: "_Session", request_id: int, operation: ScanOperation) -> None:
         try:

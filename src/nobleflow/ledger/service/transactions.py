@@ -22,6 +22,7 @@ class Commit(NamedTuple):
     """None if the transaction was rolled back."""
     marker: CommitMarker | None = None
     """None if it stored nothing."""
+    other_commit_count: int = 0
 
 
 class LocalWriter:
@@ -30,6 +31,7 @@ class LocalWriter:
     def __init__(self, storage: LedgerStorage) -> None:
         self._storage = storage
         self._marker = CommitMarker(os.urandom(8), 0)
+        self._other_commit_count = 0
 
     async def open(self) -> None:
         """Open the storage. It may hold a restored database by now, so the writer gets a new id."""
@@ -43,9 +45,11 @@ class LocalWriter:
             state.receipt_time = compute_receipt_time(state.totals, time.time())
             results = [apply_operation(state, operation) for operation in operations]
             writer_id, commit_count = self._marker
-            if commit_count == 0 or state.changes != StateChanges():
+            # Clients get only this service's markers, so one must also follow the commits of another.
+            has_other_commits = state.other_commit_count != self._other_commit_count
+            if commit_count == 0 or has_other_commits or state.changes != StateChanges():
                 state.changes.commit_marker = CommitMarker(writer_id, commit_count + 1)
-            return Commit(results, state.totals, state.changes.commit_marker)
+            return Commit(results, state.totals, state.changes.commit_marker, state.other_commit_count)
 
         try:
             commit = await self._storage.run_transaction(collect_keys(operations), apply_operations, shards)
@@ -58,5 +62,5 @@ class LocalWriter:
                 return Commit(first.results + second.results, second.totals, second.marker or first.marker)
             logger.error("operation violates a constraint", extra={"reason": str(error)})
             return Commit([OperationError("conflict", f"the database refused the operation; run an audit: {error}")])
-        self._marker = commit.marker or self._marker
+        self._marker, self._other_commit_count = commit.marker or self._marker, commit.other_commit_count
         return commit

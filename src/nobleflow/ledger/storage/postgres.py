@@ -127,6 +127,8 @@ class PostgresStorage:
         self._key_range = get_key_range(())
         """As of the last load. Only a parameter lets the executor skip the other partitions before it starts."""
         self._has_too_many_tables = False
+        self._own_version_count = 0
+        """By how much this storage's commits have raised the sum of the shards' versions."""
 
     async def open(self) -> None:
         """On a standby this fails but briefly keeps the connection, so that polling for a promotion is cheap."""
@@ -191,9 +193,11 @@ class PostgresStorage:
                 loaded_range, self._key_range = self._key_range, get_key_range(snapshot.state.partitions)
                 if keys.key_bindings and loaded_range != self._key_range:
                     continue
+                snapshot.state.other_commit_count = sum(snapshot.versions) - self._own_version_count
                 # These reads see later commits, but after one in `shards` the transaction is repeated.
                 outcome = await run_steps(steps(snapshot.state), partial(self._load_state, connection))
                 if await _store_changes(connection, snapshot, shards, self._writer_index):
+                    self._own_version_count += len(shards)
                     return outcome
 
     async def read_steps(self, steps: Steps[None]) -> None:

@@ -60,6 +60,7 @@ class ProcessStatus(Struct, kw_only=True, tag=True):
     """The JSON value of each setting that must be equal on all routers."""
     config_error: str = ""
     restart_settings: list[str] = []
+    ledger_id: str = ""
     load: ProcessLoad
     streams: StreamMetrics
     journal: JournalStatistics

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from nobleflow.ledger.client import LedgerClient
+from nobleflow.ledger.known_ledger import KnownLedger
 
 STORE_INTERVAL_SECONDS = 5.0
 
@@ -16,7 +16,7 @@ _CHECKSUM_BYTES = 4
 
 
 def read_progress(path: Path) -> dict[bytes, int]:
-    """Return `LedgerClient.commit_counts`, which is empty if the file is missing or damaged."""
+    """Return `KnownLedger.commit_counts`, which is empty if the file is missing or damaged."""
     try:
         content = path.read_bytes()
         progress = msgspec.msgpack.decode(content[:-_CHECKSUM_BYTES], type=dict[bytes, int])
@@ -25,7 +25,7 @@ def read_progress(path: Path) -> dict[bytes, int]:
     return progress if content == _encode_progress(progress) else {}
 
 
-async def store_progress(ledger: LedgerClient, path: Path) -> None:
+async def store_progress(ledger: KnownLedger, path: Path) -> None:
     """Run until cancelled. A failed write is repeated; the journal reports the disk's failure."""
     stored_progress = None
     while True:

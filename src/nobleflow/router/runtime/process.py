@@ -81,6 +81,7 @@ from nobleflow.router.runtime.data_directory import DataDirectory
 from nobleflow.router.runtime.defects import guard_methods, install_exception_handlers, stop_process
 from nobleflow.router.runtime.driver import Driver
 from nobleflow.router.runtime.garbage_collection import run_collections
+from nobleflow.router.runtime.ledger_id import JOIN_TIMEOUT_SECONDS, inherit_ledger_id, load_known_ledger
 from nobleflow.router.runtime.ledger_progress import read_progress, store_progress
 from nobleflow.router.runtime.loop_monitor import LoopMonitor
 from nobleflow.router.runtime.moderation import create_moderator
@@ -160,14 +161,16 @@ class RouterProcess:
         ledger_options = LinkOptions(
             LEDGER_SERVICE, security.secrets, security.link_client_context, cluster_version=self._cluster_version
         )
+        self._known_ledger = load_known_ledger(Path(config.data_dir))
         self._ledger = LedgerClient(
             config.ledger_addresses,
             ledger_options,
             self._apply_revocations,
             self._confirm_revocations,
+            self._known_ledger,
         )
         self._progress_file = directory / "ledger-progress"
-        self._ledger.commit_counts = read_progress(self._progress_file)
+        self._known_ledger.commit_counts = read_progress(self._progress_file)
         self._vocabularies = VocabularyFiles(config_channel.state.vocabularies, directory / "vocabularies")
         self._driver = Driver(
             config=config,
@@ -239,7 +242,7 @@ class RouterProcess:
             self._driver.caller,
             self._core.histories,
             lambda: self._process_indexes,
-            VersionAdminApi(config.ledger_addresses, ledger_options, find_routers),
+            VersionAdminApi(self._api_context, config.ledger_addresses, ledger_options, find_routers),
         )
         self._api_server = ApiServer(self._api_context, admin_api.list_routes())
 
@@ -251,6 +254,7 @@ class RouterProcess:
         functions: list[Callable[[], Awaitable[None]]] = [
             partial(self._secrets_sync.follow_file, Path(config.secrets_file)),
             self._secrets_sync.follow_peers,
+            self._inherit_ledger_id,
             run_collections,
             partial(self._config_channel.follow_states, self._apply_config),
             partial(reload_certificates, config, self._security, self._accepted_files, self._use_public_certificate),
@@ -275,7 +279,7 @@ class RouterProcess:
             partial(announce_missing_members, self._core.journal, self._driver.membership),
         ]
         if not self._info.is_retiring:
-            functions.append(partial(store_progress, self._ledger, self._progress_file))
+            functions.append(partial(store_progress, self._known_ledger, self._progress_file))
         if config.weight_port and not self._info.is_retiring:
             functions.append(partial(serve_weight, config.host, config.weight_port, self._driver.membership.balancer))
         if self._process_index == 0:
@@ -405,6 +409,13 @@ class RouterProcess:
             return False
         return True
 
+    async def _inherit_ledger_id(self) -> None:
+        driver, own_address = self._driver, format_address(self._config.get_advertise_host(), self._config.peer_port)
+        timeout_seconds = JOIN_TIMEOUT_SECONDS if set(self._config.seeds) - {own_address} else 0.0
+        await inherit_ledger_id(
+            self._known_ledger, self._info, driver.membership, driver.caller, self._cluster_version, timeout_seconds
+        )
+
     async def _record_first_worker(self) -> None:
         while not (self._has_had_workers or self._core.get_worker_sessions()):
             await asyncio.sleep(DIRECTORY_INTERVAL_SECONDS)
@@ -523,6 +534,7 @@ class RouterProcess:
             shared_settings=self._shared_settings,
             config_error=self._config_channel.state.error,
             restart_settings=self._config_channel.state.restart_settings,
+            ledger_id=self._known_ledger.ledger_id,
             load=self._driver.membership.balancer.complete_load(self._core.get_load()),
             streams=self._core.metrics,
             journal=self._core.journal.get_statistics(),
@@ -547,7 +559,7 @@ class RouterProcess:
                 alive_peer_count=sum(peer.is_alive for peer in peers),
                 dead_peer_count=sum(not peer.is_alive for peer in peers),
                 ledger_outage_seconds=self._ledger.get_outage_seconds(),
-                ledger_rollback_count=self._ledger.rollback_count,
+                ledger_rollback_count=self._known_ledger.rollback_count,
                 dropped_log_record_count=self._log_handler.dropped_record_count,
                 served_models=self._served_models.select_models(model.name for model in self._config.models),
                 moderation_counts=dict(moderator.outcome_counts) if (moderator := self._api_context.moderator) else {},
