@@ -60,3 +60,8 @@ Milliseconds to render and tokenize on a shared machine, as the minimum, median 
 | 10,000 control tokens | 925, 926, 993 | 88, 98, 99 |
 
 Reading the text of Granite's 88 control tokens adds 0.12 s to a worker's start.
+
+## A mistake
+
+`allows_literal_prompt` is the request's sixteenth field. From there on msgspec writes a longer map header, even if it omits the field. That changed every request's hash, so a repeat at a router of another release would have got 409.
+`test_digests_never_change` showed it before any release. `encode_request` now writes the short header.

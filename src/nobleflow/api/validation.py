@@ -32,6 +32,7 @@ from nobleflow.protocol.generation import (
     GenerationRequest,
     ModelConfig,
     TokenId,
+    encode_request,
 )
 from nobleflow.protocol.ledger import FindIdempotencyKey
 from nobleflow.protocol.reasoning import ReasoningFormat
@@ -146,7 +147,7 @@ class ParsedRequest:
             min_p=options.min_p,
             repetition_penalty=options.repetition_penalty,
         )
-        encoded_request = _encode_msgpack(self._generation_request)
+        encoded_request = encode_request(self._generation_request)
         stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
         request_hash = b""
         if idempotency_key is not None:
@@ -176,7 +177,7 @@ class ParsedRequest:
     def replace_messages(self, messages: list[ChatMessage]) -> None:
         if messages != self._generation_request.messages:
             self._generation_request = msgspec.structs.replace(self._generation_request, messages=messages)
-            self.new_stream.generation_request = _encode_msgpack(self._generation_request)
+            self.new_stream.generation_request = encode_request(self._generation_request)
 
     async def apply_constraints(
         self, context: ApiContext, model: ModelConfig, reasoning: ReasoningFormat | None
@@ -198,7 +199,7 @@ class ParsedRequest:
         request = self._generation_request = msgspec.structs.replace(
             self._generation_request, grammar=compilation.grammar, tools=constraints.encode_tools()
         )
-        new_stream.generation_request = _encode_msgpack(request)
+        new_stream.generation_request = encode_request(request)
         new_stream.required_capability, new_stream.has_expensive_grammar = GRAMMAR, compilation.is_expensive
         return build_call_format(task)
 
@@ -227,7 +228,7 @@ class ParsedRequest:
             is_drawn = draw < model.audit.sample_ratio * (1 << 32)
             self.new_stream.audit = StreamAudit(is_drawn, is_enforced=model.audit.limits is not None)
         if request is not self._generation_request:
-            self.new_stream.generation_request = _encode_msgpack(request)
+            self.new_stream.generation_request = encode_request(request)
 
 
 async def find_accepted_stream(context: ApiContext, new_stream: NewStream) -> str | None:

@@ -4,7 +4,7 @@ import hashlib
 from math import sqrt
 from typing import Annotated, Final, Literal
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, msgpack, structs
 
 from nobleflow.protocol.audits import ModelAudit
 from nobleflow.protocol.model_source import ModelSource
@@ -86,6 +86,15 @@ class GenerationRequest(Struct, omit_defaults=True):
             sampler_options=None if options == SamplerOptions() else options,
             **{name: values[name] for name in REQUEST_SAMPLING_FIELDS if getattr(self, name) is None},
         )
+
+
+def encode_request(request: GenerationRequest) -> bytes:
+    """Use the map header of one byte, which stored request hashes and earlier releases depend on.
+
+    msgspec writes three bytes for a struct of over 15 fields, however few are set.
+    """
+    data = msgpack.encode(request)
+    return bytes([0x80 | data[2]]) + data[3:] if data[:2] == b"\xde\0" and data[2] < 16 else data
 
 
 class ModelProbe(Struct, frozen=True):
