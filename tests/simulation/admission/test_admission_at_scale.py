@@ -87,7 +87,7 @@ class Process:
         self.load = ProcessLoad(pools={POOL_KEY: self.pool.get_load(0)})
         directory = PoolDirectory({POOL_KEY: self.pool}, self, CacheIndex(self, self, ClusterVersion()))
         self.slots = SlotAllocator(CONFIG, process_id, directory, sessions, fleet.random)
-        self.acquirer = SlotAcquirer(self.slots, directory, self, fleet.random)
+        self.acquirer = SlotAcquirer(self.slots, directory, self, fleet.random, lambda: True)
         self.holds = SlotHolds(self.acquirer, directory, self)
         self.holds.listener = self
 

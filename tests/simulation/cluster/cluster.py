@@ -144,7 +144,7 @@ class SimulatedCluster:
                 + len(core._reader_registry._context.outputs.table)
                 for core in cores
             ),
-            "handoffs": sum(len(core._handoff_deadlines) for core in cores),
+            "handoffs": sum(len(core._leader_context.handoff_deadlines) for core in cores),
             "leases": sum(len(core._sessions.leases) + len(core._reader_registry.leases) for core in cores),
             "grants": sum(len(core._handoffs.grants) + len(core._table.context.reader_grants) for core in cores),
             "requests": sum(len(core._admission.pending_requests) + len(core._holds.holds) for core in cores),

@@ -49,6 +49,8 @@ from nobleflow.router.core.load import (
     needs_alternating_reads,
 )
 from nobleflow.router.core.pacing import FramePacer
+from nobleflow.router.core.pass_budget import PassBudget
+from nobleflow.router.core.stream_checks import STREAM_CHECK_SECONDS, StreamChecks
 from nobleflow.router.core.ticks import RELAY_PERIOD_TICKS, NoRuns, TickSchedule, TickTime, Timers
 from nobleflow.scheduling.caches.deletions import CacheDeletions
 from nobleflow.scheduling.caches.index import CacheIndex
@@ -105,8 +107,6 @@ _SOURCE_TYPES = frozenset(get_args(SourceMessage))
 _VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
 
 TIMER_INTERVAL_SECONDS = 0.02
-_STREAM_CHECK_SECONDS = 0.25
-_CHECKS_PER_FULL_ROUND = 4
 
 
 class CoreHost(Timers, Protocol):
@@ -188,7 +188,8 @@ class RouterCore:
             self._sessions, info, membership, self._reachability, vocabularies.by_model, random
         )
         directory, slots = self._registry.directory, self._registry.slots
-        self._acquirer = SlotAcquirer(slots, directory, outbox, random)
+        search_budget = PassBudget(clock, host, self._send_messages)
+        self._acquirer = SlotAcquirer(slots, directory, outbox, random, search_budget.has_time)
         self._holds = SlotHolds(self._acquirer, directory, outbox)
         self._handoffs = HandoffContext(
             config, outbox, slots, self._acquirer, directory, penalties, self._permits, self._pauses
@@ -221,7 +222,7 @@ class RouterCore:
             ),
             self._sessions.cache_deletions,
         )
-        self._handoff_deadlines = context.handoff_deadlines
+        self._stream_checks = StreamChecks(context, PassBudget(clock, host, self._continue_stream_checks).has_time)
         self._leader_context = context
         self._table = SegmentTable(context, self)
         self._dispatcher = StreamDispatcher(self._table, self._holds)
@@ -258,7 +259,6 @@ class RouterCore:
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: deque[set[ProcessId]] = deque([set()] * RELAY_PERIOD_TICKS, RELAY_PERIOD_TICKS)
         """Of the last ticks, the oldest first."""
-        self._stream_check_count = 0
         self._next_stream_check_at = self._next_rebalance_at = clock.monotonic()
         self._resumed_at = -inf
 
@@ -381,8 +381,8 @@ class RouterCore:
             self._reader_registry.handle_long_pause(pauses.check_interval_seconds, now)
         self._reader_registry.check_timeouts(now)
         self._deliver_local_messages()  # After a stall, the registry's reports withdraw its suspicions.
-        for stream in [stream for stream, deadline in self._handoff_deadlines.items() if now >= deadline]:
-            stream.advance_handoff(now)
+        self._stream_checks.queue_handoffs(now)
+        self._stream_checks.run_queued()
         self._deliver_local_messages()
         self._acquirer.check_timeouts(read_at, now)
         self._admission.check_timeouts(now)
@@ -583,16 +583,9 @@ class RouterCore:
         self._ticks.request_flush()
 
     def _check_streams(self, read_at: float, now: float) -> None:
-        self._next_stream_check_at = now + _STREAM_CHECK_SECONDS
-        # A stream that just journaled a token has a worker and a reader, so most rounds can skip it.
-        self._stream_check_count += 1
-        streams = self._writers.list_idle_owners(now - _STREAM_CHECK_SECONDS, now)
-        if self._stream_check_count % _CHECKS_PER_FULL_ROUND == 0:
-            timed_streams = [stream for stream in self._writers.list_timed_owners() if stream.has_timeouts(now)]
-            streams = list(dict.fromkeys(streams + timed_streams))
-        for stream in streams:
-            if now >= stream.first_check_at:
-                stream.check_timeouts(read_at, now)
+        self._next_stream_check_at = now + STREAM_CHECK_SECONDS
+        self._stream_checks.queue_round(read_at, now)
+        self._stream_checks.run_queued()
         for segment in self._table.list_led_segments():
             segment.close_if_settled()
         self._adapt_batching()
@@ -608,6 +601,11 @@ class RouterCore:
                 pool.rank_workers(self._sessions.cache_index.later_turn_share)
             if self._registry.accepts_workers:
                 rebalance_workers(self._registry, self._info, self._membership, self._random, now)
+
+    def _continue_stream_checks(self) -> None:
+        self._detect_pause(self._clock.monotonic(), is_timer=False)
+        self._stream_checks.run_queued()
+        self._send_messages()
 
     def _list_standbys(self, min_token_count: int) -> Iterable[WarmStandby]:
         return (stream.standby for stream in self._writers.iterate_longest_owners(min_token_count))
@@ -640,7 +638,7 @@ class RouterCore:
             and self.journal.fences.confirmed_at < self._resumed_at - CONFIRMATION_LIFETIME_SECONDS
         )
         if pause is not None:
-            for stream in list(self._streams.values()):
+            for stream in [stream for stream in self._streams.values() if stream.may_take_tokens]:
                 if pause is Pause.LONG:
                     stream.verify_readers(now)
                 else:

@@ -9,6 +9,7 @@ from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.pauses import PauseDetector
+from nobleflow.protocol.timeouts import RENEWAL_INTERVAL_SECONDS
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
@@ -118,6 +119,14 @@ class Candidates:
     @property
     def is_active(self) -> bool:
         return bool(self.jobs) or self._query is not None
+
+    def compute_next_check_time(self, now: float) -> float:
+        """An accepted job may be promoted at any time. Others, and a search, only have a timeout."""
+        if any(job.is_accepted for job in self.jobs):
+            return now
+        times = [now + job.measure_answer_seconds(now) for job in self.jobs]
+        times += self._searched_since + EXHAUSTION_SECONDS, now + RENEWAL_INTERVAL_SECONDS
+        return min(time for time in times if time >= now)
 
     def list_responsive_jobs(self, now: float) -> list[JobProxy]:
         return [job for job in self.jobs if not job.is_unanswered(now)]

@@ -440,8 +440,18 @@ class Handoff:
         if is_steady:
             if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:
                 self.quiet_until = self._wait.started_at + _DETACHED_PROGRESS_TIMEOUT_SECONDS
-        elif candidates.is_active or state is State.DETACHED:
-            self.deadline = now
+        elif candidates.is_active:
+            self.deadline = candidates.compute_next_check_time(now)
+        elif primary and state is State.DETACHED:
+            self.deadline = now + REATTACHMENT_TIMEOUT_SECONDS / 2 - primary.measure_condition_seconds(now)
+        elif state is State.PAUSED and self._slot_kept_until == -inf and not self._has_remote_primary():
+            self.has_timeouts, self.quiet_until = False, inf
+
+    def _has_remote_primary(self) -> bool:
+        """Return whether the primary has a lease that can expire."""
+        if (primary := self._primary) is None or primary.condition in ("lost", "detached"):
+            return False
+        return primary.registry_id != self._context.outbox.local_id
 
     def _find_first_job_within_deadline(self, now: float) -> JobProxy | None:
         """Return the only job of an UNASSIGNED stream that no worker has failed, unless its answer is nearly due."""

@@ -68,7 +68,16 @@ class _Acquisition:
 
 
 class SlotAcquirer:
-    def __init__(self, allocator: SlotAllocator, directory: PoolDirectory, outbox: Outbox, random: Random) -> None:
+    def __init__(
+        self,
+        allocator: SlotAllocator,
+        directory: PoolDirectory,
+        outbox: Outbox,
+        random: Random,
+        has_time: Callable[[], bool],
+    ) -> None:
+        """After `has_time` has returned False, call `advance_queued` in the next pass of the event loop."""
+        self._has_time = has_time
         self._allocator = allocator
         self._directory = directory
         self._outbox = outbox
@@ -78,6 +87,8 @@ class SlotAcquirer:
         self._skipped_until: dict[tuple[ProcessId, str, Priority], float] = {}
         self._queued_acquisitions: list[_Acquisition] = []
         self._reviewed_at = -inf
+        self._deferred_read_at: float | None = None
+        """Set while the queue has the rest of a review that ran out of time. No other one starts before its end."""
 
     def start_acquisition(
         self,
@@ -157,7 +168,9 @@ class SlotAcquirer:
 
     def advance_queued(self, now: float) -> None:
         """Those that already wait precede the new ones, unless many do and they have just been repeated."""
-        if queued := self._queued_acquisitions:
+        if self._deferred_read_at is not None:
+            self._advance_due(self._queued_acquisitions, self._deferred_read_at, now)
+        elif queued := self._queued_acquisitions:
             is_crowded = len(self.acquisitions) - len(queued) > _FRONT_COUNT
             if is_crowded and now < self._reviewed_at + _MIN_REVIEW_SECONDS:
                 self._advance_due(queued, now, now)
@@ -166,18 +179,26 @@ class SlotAcquirer:
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         """Every answer that arrived before `read_at` has been received."""
-        self._reviewed_at = now
-        self._advance_due(self.acquisitions.values(), read_at, now)
+        if self._deferred_read_at is None:
+            self._reviewed_at = now
+            self._advance_due(self.acquisitions.values(), read_at, now)
 
     def _advance_due(self, acquisitions: Collection[_Acquisition], read_at: float, now: float) -> None:
-        self._queued_acquisitions, failure_count = [], 0
-        repeated_before = now - len(acquisitions) / _REPEATS_PER_SECOND
-        for acquisition in sorted(acquisitions, key=_rank_acquisition):
+        if self._deferred_read_at is not None and not self._has_time():
+            return
+        self._queued_acquisitions, self._deferred_read_at, failure_count = [], None, 0
+        repeated_before = now - len(self.acquisitions) / _REPEATS_PER_SECOND
+        ranked_acquisitions = sorted(acquisitions, key=_rank_acquisition)
+        for index, acquisition in enumerate(ranked_acquisitions):
             policy, receipt = acquisition.policy, acquisition.request.receipt
             if failure_count >= _FRONT_COUNT and policy.retry_seconds and acquisition.advanced_at > repeated_before:
                 continue
             is_due = policy.limits_admission or read_at >= acquisition.next_wave_at
             if is_due and self.acquisitions.get(receipt) is acquisition:
+                if not self._has_time():
+                    self._queued_acquisitions += ranked_acquisitions[index:]
+                    self._deferred_read_at = read_at
+                    return
                 self._advance(acquisition, now)
                 failure_count += receipt in self.acquisitions
 

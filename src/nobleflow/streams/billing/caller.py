@@ -262,6 +262,21 @@ class Caller:
         is_absent = self.presence is ReaderPresence.ABSENT
         return self._inherited_unread_seconds + now - self._unread_since if is_absent else 0.0
 
+    def compute_next_check_time(self, now: float) -> float:
+        """For a caller that is not billed. Until then, only an event changes `update_presence` and `choose_end`."""
+        is_waiting = self.slot_state is SlotState.PREEMPTIBLE and self.presence is ReaderPresence.ABSENT
+        if not is_waiting or self.close_state is not CloseState.OPEN or self.choose_end(now):
+            return now
+        window_seconds = self._resume_window_seconds
+        timeouts = (
+            REATTACHMENT_SECONDS,
+            MIN_INHERITED_WINDOW_SECONDS,
+            window_seconds,
+            window_seconds - self._inherited_unread_seconds,
+        )
+        end_times = [time for seconds in timeouts if (time := self._unread_since + seconds) >= now]
+        return min(self._recorded_at + compute_unread_interval(window_seconds), *end_times or [now])
+
     def choose_end(self, now: float) -> DoneReason | None:
         """Return how the stream must end for lack of a reader, or None while it has one or may be resumed."""
         if self.presence is not ReaderPresence.ABSENT:

@@ -146,6 +146,8 @@ class StreamLeader:
             expects_reader = self._caller.slot_state is SlotState.HELD_FOR_SUCCESSOR
             self._handoff.set_needs_tokens(phase is Phase.JOURNALING, now, expects_reader=expects_reader)
             self.advance_handoff(now)
+        else:
+            self._schedule_checks(now)
         return True
 
     def propose_acceptance(
@@ -263,12 +265,19 @@ class StreamLeader:
         self.advance_handoff(now)
         self._end_unread_stream(now)
 
-    def _schedule_checks(self) -> None:
+    def _schedule_checks(self, now: float) -> None:
         """The periodic round selects streams by their rows. Call it whenever a check may have become due earlier."""
         handoff, subscriptions = self._handoff, self._subscriptions
         is_polled = subscriptions.has_leases or self._reservation is not None
-        may_await_verdict = self._writer.row.matcher_index != 0
-        quiet_until = handoff.quiet_until if subscriptions.vocabulary and not (is_polled or may_await_verdict) else -inf
+        if subscriptions.has_leases or not subscriptions.vocabulary:
+            quiet_until = -inf
+        elif self._phase is Phase.JOURNALING:  # Only a check notices that tokens await a grammar's verdict.
+            quiet_until = -inf if is_polled or self._writer.row.matcher_index else handoff.quiet_until
+        elif self._phase is Phase.PAUSED:
+            quiet_until = min(handoff.quiet_until, self._caller.compute_next_check_time(now))
+            is_polled &= quiet_until <= now
+        else:
+            quiet_until = inf if self._phase is Phase.SETTLING else -inf
         self._writer.schedule_checks(quiet_until, may_have_timeouts=handoff.has_timeouts or is_polled)
 
     def _load_vocabulary(self) -> bool:
@@ -443,7 +452,12 @@ class StreamLeader:
             if self._phase is Phase.PAUSED:
                 self._segment.watch_tokens(self)
             self._update_billing_state(now)
-        self._schedule_checks()
+        self._schedule_checks(now)
+
+    @property
+    def may_take_tokens(self) -> bool:
+        """Otherwise it must first verify a new reader, so a pause of this process does not concern it."""
+        return self._phase is Phase.JOURNALING or not self._subscriptions.is_empty
 
     def handle_short_pause(self, now: float, *, verifies_remote_readers: bool) -> None:
         """Verify the readers if one may have left unnoticed. A local one whose connection is open keeps its tokens."""
@@ -570,6 +584,8 @@ class StreamLeader:
             self._handoff.set_slot_priority(Priority.HANDOFF, 0.0, now)
         is_billed = caller.slot_state is SlotState.BILLED and not (self._reservation and self._writer.awaits_credits)
         self._apply_event(Event.CONSUMER_PRESENT if is_billed else Event.CONSUMER_ABSENT, now)
+        if self._phase is Phase.PAUSED:
+            self._schedule_checks(now)
 
     def _start_buffering(self, now: float) -> None:
         """Propose BUFFER if only non-streaming repeats are verified. They must not make the first tokens chargeable."""
@@ -598,7 +614,7 @@ class StreamLeader:
     def advance_handoff(self, now: float) -> None:
         """Apply the rule of the handoff's state. Every event that concerns a job ends with this."""
         effect = self._handoff.advance(self, now)
-        self._schedule_checks()
+        self._schedule_checks(now)
         if (deadline := self._handoff.deadline) < inf:
             self._context.handoff_deadlines[self] = deadline
         else:
