@@ -46,6 +46,24 @@ def test_recurring_stalls_hide_no_lost_worker_and_replace_no_healthy_one(fault, 
     assert len(list_causes(cluster, client)) == (2 if fault else 1)
 
 
+@pytest.mark.parametrize("fault", ["drop", "freeze", None])
+def test_leaders_that_take_turns_hide_no_lost_worker_and_replace_no_healthy_one(fault):
+    cluster = SimulatedCluster().start(1)
+    client = start_stream(cluster, 1000)
+    cluster.add_worker(router=cluster.routers[2])
+    cluster.advance_time(1.5)
+
+    for index in range(24):
+        pause_routers(cluster, [cluster.routers[index % 3]], STALL_SECONDS)
+        cluster.advance_time(0.07)
+        if index == 6 and fault == "drop":
+            cluster.workers[0].drop()
+        cluster.workers[0].machine.is_paused = index >= 6 and fault == "freeze"
+
+    assert sum(process.core.metrics.takeover_count for process in cluster.list_processes()) > 10
+    assert len(list_causes(cluster, client)) == (2 if fault else 1)
+
+
 def test_reconnection_does_not_prolong_the_refusal_of_a_slow_slot():
     cluster = SimulatedCluster().start()
     slow_worker = cluster.add_worker(router=cluster.routers[1], slot_count=4, prefill_tokens_per_second=700)

@@ -9,8 +9,8 @@ from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.pauses import PauseDetector
-from nobleflow.protocol.timeouts import RENEWAL_INTERVAL_SECONDS
 from nobleflow.scheduling.config import SchedulingConfig
+from nobleflow.scheduling.handoff.detachments import Detachments
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
 from nobleflow.scheduling.messages import OfferSlot, Priority, RequestSlot
 from nobleflow.scheduling.slots.acquisition import SlotAcquirer, SlotSeeker
@@ -22,6 +22,8 @@ from nobleflow.scheduling.trust.penalties import Penalties
 from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator, PromptPermit, RequestPermit
 
 MIN_GAIN_SECONDS = 0.03
+_MAX_CHECK_INTERVAL_SECONDS = 0.3
+"""It applies while tokens flow. Otherwise the periodic check comes first."""
 _MAX_DEMAND_FAILURES = 3
 """After this many failed workers the request may be at fault, so its search no longer limits admission."""
 _MAX_EPOCHS_WITHOUT_TOKEN = 3
@@ -39,6 +41,7 @@ class HandoffContext:
     permits: PermitCoordinator
     pauses: PauseDetector
     grants: GrantTable = field(default_factory=GrantTable)
+    detachments: Detachments = field(default_factory=Detachments)
 
 
 class SlotQuery(NamedTuple):
@@ -125,7 +128,7 @@ class Candidates:
         if any(job.is_accepted for job in self.jobs):
             return now
         times = [now + job.measure_answer_seconds(now) for job in self.jobs]
-        times += self._searched_since + EXHAUSTION_SECONDS, now + RENEWAL_INTERVAL_SECONDS
+        times += self._searched_since + EXHAUSTION_SECONDS, now + _MAX_CHECK_INTERVAL_SECONDS
         return min(time for time in times if time >= now)
 
     def list_responsive_jobs(self, now: float) -> list[JobProxy]:

@@ -120,6 +120,8 @@ class JobProxy:
     refusal: JobRefusal | None = None
     condition: Condition = "healthy"
     condition_since: float = -inf
+    inherited_seconds: float = 0.0
+    """For how long it had that condition during this process's earlier leadership."""
     detached_at: float = -inf
     """When the job last left its connection or its leader."""
     ready_at: float = inf
@@ -211,7 +213,7 @@ class JobProxy:
         return self._pauses.measure_running_seconds(heard_at, now)
 
     def measure_condition_seconds(self, now: float) -> float:
-        return self._pauses.measure_running_seconds(self.condition_since, now)
+        return self.inherited_seconds + self._pauses.measure_running_seconds(self.condition_since, now)
 
     def measure_overdue_seconds(self, now: float) -> float:
         """Return the time since the deadline for its acceptance or its first token; negative before that."""
@@ -282,7 +284,7 @@ class JobProxy:
             self.detached_at = now
         if condition != self.condition and self.condition != "invalid":
             self.condition = condition
-            self.condition_since = now
+            self.condition_since, self.inherited_seconds = now, 0.0
             if condition == "detached":
                 self.condition_since = _bound_failure_time(self.heard_at + RENEWAL_INTERVAL_SECONDS, now)
 

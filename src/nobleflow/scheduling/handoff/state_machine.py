@@ -116,6 +116,7 @@ class Handoff:
             self._primary = JobProxy(
                 context.outbox, context.pauses, stream, stream.assignments[-1].worker_id, None, now
             )
+            self._primary.inherited_seconds = context.detachments.pop_seconds(stream, now)
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = self._has_full_context_claim = False
@@ -222,6 +223,8 @@ class Handoff:
         """This process no longer leads the stream. The primary will look for the next leader."""
         self._candidates.stop_all(now)
         self.standby.stop()
+        if (primary := self._replaced or self._primary) and primary.condition == "detached":
+            self._context.detachments.add_stream(self._stream, primary.measure_condition_seconds(now), now)
         for job in (self._primary, self._replaced):
             if job:
                 job.send_release()
