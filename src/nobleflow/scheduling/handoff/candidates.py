@@ -9,6 +9,7 @@ from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.pauses import PauseDetector
+from nobleflow.protocol.timeouts import UNDELAYED_SEARCH_SECONDS
 from nobleflow.scheduling.config import SchedulingConfig
 from nobleflow.scheduling.handoff.detachments import Detachments
 from nobleflow.scheduling.handoff.job_proxy import JobProxy, ManagedStream
@@ -22,8 +23,6 @@ from nobleflow.scheduling.trust.penalties import Penalties
 from nobleflow.scheduling.workers.prompt_permits import PermitCoordinator, PromptPermit, RequestPermit
 
 MIN_GAIN_SECONDS = 0.03
-_MAX_CHECK_INTERVAL_SECONDS = 0.3
-"""It applies while tokens flow. Otherwise the periodic check comes first."""
 _MAX_DEMAND_FAILURES = 3
 """After this many failed workers the request may be at fault, so its search no longer limits admission."""
 _MAX_EPOCHS_WITHOUT_TOKEN = 3
@@ -123,13 +122,14 @@ class Candidates:
     def is_active(self) -> bool:
         return bool(self.jobs) or self._query is not None
 
-    def compute_next_check_time(self, now: float) -> float:
-        """An accepted job may be promoted at any time. Others, and a search, only have a timeout."""
-        if any(job.is_accepted for job in self.jobs):
-            return now
-        times = [now + job.measure_answer_seconds(now) for job in self.jobs]
-        times += self._searched_since + EXHAUSTION_SECONDS, now + _MAX_CHECK_INTERVAL_SECONDS
-        return min(time for time in times if time >= now)
+    def list_remaining_seconds(self, now: float) -> list[float]:
+        """Return the time until each timeout of the search and the jobs. An accepted job may be due at any time."""
+        seconds = [self._searched_since + EXHAUSTION_SECONDS - now, self.delayed_at + UNDELAYED_SEARCH_SECONDS - now]
+        for job in self.jobs:
+            seconds += (
+                [0.0] if job.is_accepted else [job.measure_answer_seconds(now), -job.measure_overdue_seconds(now)]
+            )
+        return seconds
 
     def list_responsive_jobs(self, now: float) -> list[JobProxy]:
         return [job for job in self.jobs if not job.is_unanswered(now)]

@@ -56,6 +56,8 @@ _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_DELAYED_SEARCH_SECONDS = 3 * REPLACEMENT_TIMEOUT_SECONDS
 """A search ends after this even if a router may have delayed every candidate."""
+_MAX_CHECK_INTERVAL_SECONDS = 0.3
+"""Of a handoff while tokens flow. Otherwise the periodic check comes first."""
 _READER_CHANGE_SECONDS = 1.0
 """How long a stream without a token keeps its candidates after a router has detached its reader."""
 _FIRST_ANSWER_WAIT_SECONDS = 0.2
@@ -389,8 +391,10 @@ class Handoff:
             candidates.cancel_search()
         else:
             effect = self._replace_primary(seeker, state, rule.priority, now)
+        if not isinstance(effect, EndStream):
+            effect = self._count_search_time(rule, now) or effect
         self._schedule_checks(state, now, is_steady=is_steady)
-        return effect if isinstance(effect, EndStream) else self._count_search_time(rule, now) or effect
+        return effect
 
     def _update_wait(self, now: float) -> None:
         if (uncounted_seconds := self._wait.update(now)) and self._primary:
@@ -443,12 +447,23 @@ class Handoff:
         if is_steady:
             if primary and primary.registry_id == self._context.outbox.local_id and not self.has_timeouts:
                 self.quiet_until = self._wait.started_at + _DETACHED_PROGRESS_TIMEOUT_SECONDS
-        elif candidates.is_active:
-            self.deadline = candidates.compute_next_check_time(now)
-        elif primary and state is State.DETACHED:
-            self.deadline = now + REATTACHMENT_TIMEOUT_SECONDS / 2 - primary.measure_condition_seconds(now)
+        elif candidates.is_active or state is State.DETACHED:
+            self.deadline = now + min(seconds for seconds in self._list_remaining_seconds(now) if seconds >= 0)
         elif state is State.PAUSED and self._slot_kept_until == -inf and not self._has_remote_primary():
             self.has_timeouts, self.quiet_until = False, inf
+
+    def _list_remaining_seconds(self, now: float) -> list[float]:
+        """Return the time until each timeout of a handoff; negative for those that have passed."""
+        condition_seconds = self._primary.measure_condition_seconds(now) if self._primary else inf
+        return [
+            _MAX_CHECK_INTERVAL_SECONDS,
+            REATTACHMENT_TIMEOUT_SECONDS / 2 - condition_seconds,
+            REATTACHMENT_TIMEOUT_SECONDS - condition_seconds,
+            _DETACHED_PROGRESS_TIMEOUT_SECONDS - self._wait.seconds,
+            _PROGRESS_TIMEOUT_SECONDS - self._wait.seconds,
+            REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS - self._search_seconds,
+            *self._candidates.list_remaining_seconds(now),
+        ]
 
     def _has_remote_primary(self) -> bool:
         """Return whether the primary has a lease that can expire."""
