@@ -19,7 +19,7 @@ _WORD_LIMIT = re.compile(
 )
 _CLASS_ITEM = re.compile(rf"{_ESCAPE}|&&|--|~~|.", re.DOTALL)
 _CLASS_OR_CODE = re.compile(r"\\[dDsSwWpPxuUav]|[\x00-\x1f\x7f]")
-_LARGE_COUNT = re.compile(r"\{(?:\d*,)?\d{2}")
+_LARGE_COUNT = re.compile(r"\{(?:\d*,)?\d{2}|\)\{\d*,")
 _DETERMINISTIC_PATTERN = re.compile(r"\^(?:[\w.-](?:\{\d+\})?)*(?:\{\d*,\d*\}|[*+?])?\$")
 """Only its last character is repeated a variable number of times. Classes are written as a letter."""
 _DIALECTS = (
@@ -43,7 +43,7 @@ def has_ambiguous_syntax(pattern: str) -> bool:
 
 
 def may_be_expensive(pattern: str) -> bool:
-    """Return whether `pattern` counts to 10 or more, and may match the same text in several ways."""
+    """Return whether `pattern` has a count of 10 or more or a counted group, and may be ambiguous."""
     outline = re.sub(_CLASS, "c", pattern)
     return bool(_LARGE_COUNT.search(outline)) and not _DETERMINISTIC_PATTERN.fullmatch(outline)
 

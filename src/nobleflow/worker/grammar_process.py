@@ -19,6 +19,7 @@ MASK_TIMEOUT_SECONDS = 20.0
 """It includes the start of the process."""
 CPU_SECONDS_PER_ANSWER, CPU_SECONDS_PER_TOKEN = 2.0, 0.01
 """An answer's budget. A usual mask takes 0.1 ms, but nested repetitions in a pattern make each slower than the last."""
+_MIN_TIMER_SECONDS = 0.001
 
 
 _Reply = tuple[int, TokenMask]
@@ -176,11 +177,22 @@ def _serve_masks() -> None:
         sys.stdout.buffer.flush()
         grammar, answer_token_ids, draft_token_ids, max_cpu_seconds = pickle.load(sys.stdin.buffer)
         if grammar is not None:
-            start_time, matcher = time.process_time(), GrammarMatcher(tokenizer, grammar)
+            start_time = time.process_time()
+        _set_cpu_timer(max(start_time + max_cpu_seconds - time.process_time(), _MIN_TIMER_SECONDS))
+        if grammar is not None:
+            matcher = GrammarMatcher(tokenizer, grammar)
         allowed_count = matcher.count_allowed_tokens(answer_token_ids, draft_token_ids) if draft_token_ids else 0
         reply = allowed_count, matcher.compute_mask(answer_token_ids + draft_token_ids[:allowed_count])
+        _set_cpu_timer(0)
         if time.process_time() - start_time > max_cpu_seconds:
             return
+
+
+def _set_cpu_timer(seconds: float) -> None:
+    """Its signal ends the process even inside llguidance. On Windows, only MASK_TIMEOUT_SECONDS ends a slow mask."""
+    if sys.platform != "win32":
+        signal.signal(signal.SIGPROF, signal.SIG_DFL)
+        signal.setitimer(signal.ITIMER_PROF, seconds)
 
 
 if __name__ == "__main__":

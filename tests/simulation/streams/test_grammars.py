@@ -221,3 +221,15 @@ def test_grammar_that_exhausts_its_workers_reaches_four_and_gets_none_quarantine
     assert "quarantine" not in caplog.text
     assert client.end.reason == "invalid_prompt"
     assert sum(bool(worker.list_jobs()) for worker in workers) == 4
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_grammar_that_exhausts_a_small_fleet_is_refunded(worker_count):
+    cluster = SimulatedCluster().start()
+    for _ in range(worker_count):
+        add_worker(cluster, [ExhaustBudget()])
+    client = open_stream(cluster)
+    cluster.run_until(lambda: client.is_finished)
+    cluster.advance_time(2)
+    assert client.end.reason == "invalid_prompt"
+    assert get_receipt_amounts(cluster, client.receipt) == (len(client.texts),) * 2

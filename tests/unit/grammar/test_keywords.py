@@ -45,6 +45,7 @@ def is_allowed(grammar, **arguments):
         ({"patternProperties": {"^.*[aeiou].{50}$": {}}, "additionalProperties": False}, "too expensive", {"b": 1}),
         ({"type": "integer", "multipleOf": 10**9}, "too large", 1),
         ({"multipleOf": 65537, "anyOf": [{"multipleOf": 65537}]}, "too large", 1),
+        ({"type": "string", "pattern": r"^((\w{1,9}\s?){1,9},?){1,9}$"}, "too expensive", ""),
         ({"enum": [1 - 2**-53]}, "significant digits", 1),
         ({"patternProperties": {r"^\d$": {}}, "additionalProperties": {"type": "null"}}, "beside a schema", {"1": 1}),
     ],

@@ -1,6 +1,10 @@
 """The mask of a JSON answer depends only on its token ids."""
 
 import json
+import pickle
+import signal
+import subprocess
+import sys
 from random import Random
 
 import pytest
@@ -40,6 +44,21 @@ def test_matcher_follows_a_replaced_prefix():
 def test_invalid_prefix_is_an_error(token_ids):
     with pytest.raises(InvalidPrefixError):
         GrammarMatcher(TOKENIZER, JSON_OBJECT_GRAMMAR).compute_mask(token_ids)
+
+
+ENDLESS_MASK_SCRIPT = """
+import itertools
+from nobleflow.worker import grammar_process
+grammar_process.GrammarMatcher.compute_mask = lambda *_: all(itertools.repeat(True))
+grammar_process._serve_masks()
+"""
+
+
+def test_one_mask_cannot_exceed_the_cpu_budget_of_its_answer():
+    messages = pickle.dumps((TOKENS, CONTROL_TOKEN_IDS)) + pickle.dumps((JSON_OBJECT_GRAMMAR, [], [], 0.1))
+    command = [sys.executable, "-c", ENDLESS_MASK_SCRIPT]
+    result = subprocess.run(command, input=messages, capture_output=True, timeout=30, check=False)
+    assert result.returncode == -signal.SIGPROF, result.stderr
 
 
 def test_rounding_that_reorders_two_tokens_rarely_changes_the_draw():

@@ -416,7 +416,7 @@ class Handoff:
         if self._has_full_context_claim and self._is_context_full(now):
             return EndStream("length")
         self._record_primary_failure(state, now)
-        if candidates.attempts.awaits_progress:
+        if candidates.attempts.awaits_progress or candidates.attempts.harmed_worker_ids:
             self._pool_size.record_count(self._context.directory.count_workers(candidates.pool_key), now)
         decodes_early = self._decodes_early(rule, now)
         self.standby.hand_over(self._primary, now, decodes_early=decodes_early)
@@ -685,10 +685,11 @@ class Handoff:
         return SearchStage.EXHAUSTED if has_other_streams else SearchStage.IDLE
 
     def _find_agreed_end(self, stage: SearchStage, now: float) -> EndStream | None:
-        attempts = self._candidates.attempts
-        if attempts.is_harm_confirmed and self._stream.request.required_capability:
+        attempts, pool_size = self._candidates.attempts, self._pool_size.compute_bound(now)
+        has_harmed_pool = stage is SearchStage.TIMED_OUT and len(attempts.harmed_worker_ids) >= min(pool_size, 2)
+        if (attempts.is_harm_confirmed or has_harmed_pool) and self._stream.request.required_capability:
             return EndStream("invalid_prompt")  # Its grammar can fail at any offset.
-        verdict = decide_verdict(attempts, stage, self._stream.next_offset, self._pool_size.compute_bound(now))
+        verdict = decide_verdict(attempts, stage, self._stream.next_offset, pool_size)
         return verdict and EndStream(verdict, attempts.get_prompt_token_count() if verdict == "invalid_prompt" else 0)
 
     def _count_search_time(self, rule: Rule, now: float) -> EndStream | None:
