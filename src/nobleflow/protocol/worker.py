@@ -393,7 +393,7 @@ def encode_frame(frame: WorkerFrame | RouterFrame) -> bytes:
 def has_token_id_prompt(encoded_request: bytes | msgspec.Raw) -> bool:
     """Look only at the first key of a router's encoding. To skip the ids, a decoder would have to read each."""
     data = memoryview(encoded_request)
-    header_bytes = 3 if data[:1] == b"\xde" else 1  # As from 16 fields on.
+    header_bytes = 3 if bytes(data[:1]) == b"\xde" else 1  # As from 16 fields on.
     return data[header_bytes : header_bytes + len(_TOKEN_IDS_KEY)] == _TOKEN_IDS_KEY
 
 
