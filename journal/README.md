@@ -18,6 +18,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [The caller's state machine](caller-state-machine.md) | Three transition tables instead of twelve booleans, and their comparison with the old class |
 | [Callers without a receipt](callers-without-a-receipt.md) | Refunding what only a proxy has read, on the client's word and within a budget |
 | [Readers after a pause](verification-after-pauses.md) | Noticing a close after 0.1 s without feeding an overload |
+| [Held runs](held-runs.md) | Keeping tokens from the fence while a commit is late |
+| [Losses that routers see](router-failure-refunds.md) | Refunds that need neither the client's word nor its budget |
 | [Keyless retries](retry-refunds.md) | A new answer and a refund, instead of guessing which call a retry repeats |
 | [Prices and limits](prices-and-limits.md) | Prices, the limits of keys, reservations in steps, and a usage report from the receipts |
 | [Postponed deadlines](postponed-deadlines.md) | A clock that stands still during stalls, and one measure of a stream's wait |

@@ -9,7 +9,6 @@ from nobleflow.api.http.connection import ClientConnection
 from nobleflow.api.routing import Request
 from nobleflow.protocol.credentials import (
     ApiKey,
-    ResumeGrant,
     verify_admin_token,
     verify_api_key,
     verify_management_token,
@@ -52,14 +51,21 @@ async def close_revoked_requests(context: ApiContext, connections: Collection[Cl
 
 
 def authorize_api_key(request: Request) -> ApiKey:
+    api_key = identify_api_key(request)
+    require_current_revocations(request.context)
+    return api_key
+
+
+def identify_api_key(request: Request) -> ApiKey:
+    """The key may have been revoked without this router's knowledge, so it must get no answer yet."""
     context = request.context
     api_key = verify_api_key(context.secrets, _get_bearer_token(request))
     if api_key is None:
-        _require_current_revocations(context)
+        require_current_revocations(context)
         raise RequestError("unauthorized", "the API key is not valid")
     if context.revocations.is_key_revoked(api_key.wallet_id, api_key.key_id):
         raise RequestError("unauthorized", f"key_id={api_key.key_id!r} is revoked")
-    _admit_credential(request, api_key)
+    request.connection.credential = api_key
     request.connection.set_credential(f"wallet {api_key.wallet_id}")
     return api_key
 
@@ -104,11 +110,12 @@ def authorize_stream(request: Request) -> tuple[str, str | None]:
     context, receipt = request.context, request.path_parameters["receipt"]
     grant = verify_resume_token(context.secrets, receipt, resume_token)
     if grant is None:
-        _require_current_revocations(context)
+        require_current_revocations(context)
         raise RequestError("unauthorized", "resume_token is not valid for this receipt")
     if context.revocations.is_grant_revoked(grant):
         raise RequestError("unauthorized", "the API key that resume_token came from is revoked")
-    _admit_credential(request, grant)
+    require_current_revocations(context)
+    request.connection.credential = grant
     request.connection.set_credential(f"key {grant.key_digest}")
     return receipt, None
 
@@ -126,12 +133,7 @@ def build_not_found_error(receipt: str) -> RequestError:
     return RequestError("not_found", f"{receipt=} does not exist")
 
 
-def _admit_credential(request: Request, credential: ApiKey | ResumeGrant) -> None:
-    _require_current_revocations(request.context)
-    request.connection.credential = credential
-
-
-def _require_current_revocations(context: ApiContext) -> None:
+def require_current_revocations(context: ApiContext) -> None:
     if not context.revocations.is_current(time.monotonic()):
         raise RequestError("unavailable", UNCONFIRMED_LIST_MESSAGE)
 

@@ -31,7 +31,12 @@ async def report_close_by_key(request: Request) -> None:
         raise RequestError("invalid", "the Idempotency-Key header is required")
     report = CloseReport(ends_call=ATTEMPT_HEADER in request.head.headers, lacks_receipt=True)
     if receipt := await _find_reported_stream(request.context, wallet_id, key, report):
-        summary, _ = await query_stream(request, receipt, wallet_id, reports_close=report)
+        try:
+            summary, _ = await query_stream(request, receipt, wallet_id, reports_close=report)
+        except RequestError as error:
+            if error.code != "expired" or await _is_settled(request.context, receipt):
+                raise
+            return  # The reservation is being withdrawn, so the request never had a stream.
         # No repeat can revoke the report after END, so it counts only if none will follow.
         if summary.end and summary.token_count and report.ends_call and not summary.info.is_background:
             await _refund_ended_stream(request, RefundUndelivered(receipt, wallet_id))
@@ -53,6 +58,11 @@ async def _find_reported_stream(context: ApiContext, wallet_id: str, key: str, r
     # A closed key also names a reservation that was withdrawn afterwards, whose stream no router would ever find.
     (info,) = (await call_ledger(context, GetReceipts([result.earlier_receipt]))).receipts
     return info.receipt if info else None
+
+
+async def _is_settled(context: ApiContext, receipt: str) -> bool:
+    (info,) = (await call_ledger(context, GetReceipts([receipt]))).receipts
+    return info is not None and info.state == "settled"
 
 
 async def _refund_ended_stream(request: Request, operation: RefundUndelivered) -> None:

@@ -26,14 +26,18 @@ class BodyDecoder(Protocol[BodyT_co]):
     def decode(self, body: bytes, /) -> BodyT_co: ...
 
 
-async def read_json_body(request: Request, wallet_id: str, decoder: BodyDecoder[BodyT_co]) -> BodyT_co:
+async def read_json_body(
+    request: Request, wallet_id: str, decoder: BodyDecoder[BodyT_co], *, admits_small_body: bool = False
+) -> BodyT_co:
+    """`admits_small_body`: one that has arrived whole, and so needs no memory, is read although the limiter is full."""
     context, head = request.context, request.head
     body_bytes = context.max_request_bytes if head.content_length is None else head.content_length
     check_body_size(body_bytes, context.max_request_bytes)
     if head.headers.get("content-encoding", "identity") != "identity":
         raise RequestError("invalid", "the body must not have a Content-Encoding")
     if (body := request.connection.take_buffered_body(SMALL_BODY_BYTES)) is not None:
-        context.body_limiter.check_capacity(wallet_id, body_bytes)
+        if not admits_small_body:
+            context.body_limiter.check_capacity(wallet_id, body_bytes)
         return _decode_json(request, decoder, body)
     with context.body_limiter.reserve_bytes(wallet_id, body_bytes):
         body = await request.connection.read_body(context.max_request_bytes)

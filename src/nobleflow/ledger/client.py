@@ -38,6 +38,8 @@ from nobleflow.protocol.ledger import (
     RecordDeletion,
     RecordGeneration,
     RecordRetry,
+    RefundResult,
+    RefundUndelivered,
     ReleaseSegment,
     ReservationOperation,
     ReserveResult,
@@ -164,6 +166,9 @@ class LedgerClient:
 
     def record_retry(self, operation: RecordRetry, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))
+
+    def refund_undelivered(self, operation: RefundUndelivered, callback: Callable[[RefundResult], None]) -> None:
+        self._submit_until_successful(operation, callback)
 
     def release_segment(self, operation: ReleaseSegment, callback: Callable[[CountResult], None]) -> None:
         self._submit_settlement(operation, _replace_error(callback, CountResult(0)))

@@ -120,6 +120,20 @@ async def test_pardon_restores_the_pay_once_as_far_as_the_budget_covers_the_refu
     assert (await fleet.ledger.execute(protocol.Audit())).operator_revenue == -restored
 
 
+async def test_refund_for_a_router_failure_uses_no_budget_and_passes_the_audit(fleet):
+    reserves = [build_reserve(2 * BUDGET, wallet_id="bob") for _ in range(3)]
+    for index, reserve in enumerate(reserves):
+        await fleet.ledger.execute(reserve)
+        settlement = protocol.Settle(reserve.receipt, 2 * BUDGET, "ann", 2 * BUDGET, has_router_failure=index == 0)
+        await fleet.ledger.execute(settlement)
+        for _ in range(2):
+            await fleet.ledger.execute(
+                protocol.RefundUndelivered(reserve.receipt, "bob", has_router_failure=index == 1)
+            )
+
+    assert await fleet.list_refunds([(item.receipt, False) for item in reserves]) == [2 * BUDGET, 2 * BUDGET, BUDGET]
+
+
 async def test_ledger_audit_reports_reversals_that_have_created_credits(ledger, database, monkeypatch):
     from_budget = "nobleflow.ledger.audits.reversal_rules.take_from_budget"
     monkeypatch.setattr(from_budget, lambda state, record, amount: amount)

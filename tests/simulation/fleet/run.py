@@ -32,7 +32,7 @@ _ONE_BYTE_PER_TOKEN = TokenFormat(template=b".", is_per_token=True)
 class FleetClient:
     """Implements StreamSink. It skips HTTP, and records only times."""
 
-    is_resumable = True
+    is_resumable = has_sent_receipt = True
     is_call_attempt = False
     first_reader_id = None
 

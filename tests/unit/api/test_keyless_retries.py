@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from nobleflow.protocol.errors import RequestError
+from tests.support.unit.api import build_request, connect_socket, read_until_closed
 from tests.support.waiting import wait_until
 from tests.unit.api.fakes import MODEL, REQUEST
 
@@ -60,3 +61,22 @@ async def test_each_retry_gets_a_new_stream(api, path, clock_lag_seconds, outcom
     assert {stream.request.idempotency_key for stream in service.streams} == {None}
     assert first_attempt.done() == (outcome not in ("unanswered", "running"))
     first_attempt.cancel()
+
+
+@pytest.mark.parametrize("has_full_body_limiter", [False, True])
+async def test_router_without_current_revocations_records_a_retry_and_refuses_it(
+    api, has_full_body_limiter, monkeypatch
+):
+    monkeypatch.setattr("nobleflow.api.authentication.CONFIRMATION_TIMEOUT_SECONDS", 0)
+    api.context.revocations.confirmed_at = float("-inf")
+    api.context.body_limiter._free_bytes *= not has_full_body_limiter
+    record_retry = api.context.ledger.record_retry = Mock()
+
+    for retry_count in 0, 1:
+        headers = f"X-Stainless-Retry-Count: {retry_count}\r\nConnection: close\r\nHost:"
+        request = build_request("/v1/chat/completions").replace(b"Host:", headers.encode())
+        with await connect_socket(api, request) as client_socket:
+            assert (await read_until_closed(client_socket)).startswith(b"HTTP/1.1 503")
+
+    assert [call.args[0].attempt.index for call in record_retry.call_args_list] == [1]
+    assert api.stream_service.streams == []

@@ -5,7 +5,7 @@ what the wallet's refund budget has covered.
 """
 
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, TransferKey, decode_receipt
-from nobleflow.ledger.wallets.refund_rows import REVERSAL_INFIX
+from nobleflow.ledger.wallets.refund_rows import REVERSAL_INFIX, is_budgeted_refund
 from nobleflow.ledger.wallets.refund_rules import get_refunded_amount, take_from_budget
 from nobleflow.ledger.wallets.transfer_rules import (
     credit_receipt_refund,
@@ -68,7 +68,7 @@ def _compute_operator_share(state: LedgerState, operation: ReverseReceipt | Rest
     """Return what is left of the charge after the payee's pay, and after the refunds that no budget has covered."""
     lost_pay = _get_lost_pay(state, operation) if record.worker_id == operation.worker_id else 0
     refunds = state.receipt_refunds.get(record.receipt, {})
-    refunded = sum(amount for name, amount in refunds.items() if name == operation.receipt or REVERSAL_INFIX in name)
+    refunded = sum(amount for name, amount in refunds.items() if not is_budgeted_refund(name))
     return max(record.charged - max(record.paid - lost_pay, 0) - refunded, 0)
 
 

@@ -6,7 +6,12 @@ from dataclasses import dataclass, field
 
 from nobleflow.ledger.state import ReceiptRecord
 from nobleflow.ledger.storage.interface import LedgerStorage, Query, Row, build_filtered_query
-from nobleflow.ledger.wallets.refund_rows import BUDGET_SUBJECT_PREFIX, PRICE_SUBJECT_PREFIX, REVERSAL_INFIX
+from nobleflow.ledger.wallets.refund_rows import (
+    BUDGET_SUBJECT_PREFIX,
+    PRICE_SUBJECT_PREFIX,
+    REVERSAL_INFIX,
+    ROUTER_FAILURE_SUFFIX,
+)
 from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
 from nobleflow.protocol.identifiers import decode_receipt, encode_receipt, get_segment_time
 from nobleflow.protocol.ledger import MAX_UNIX_SECONDS, AuditReport
@@ -57,7 +62,7 @@ _OVERDRAWN_WORKERS = f"""
     ORDER BY worker_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
 # The id of an operator's refund is the receipt, and that of an automatic one is longer.
 IS_AUTOMATIC_REFUND = f"""kind = 'receipt_refund' AND length(transfer_id) > {_RECEIPT_LENGTH}
-    AND transfer_id NOT LIKE '%{REVERSAL_INFIX}%'"""
+    AND transfer_id NOT LIKE '%{REVERSAL_INFIX}%' AND transfer_id NOT LIKE '%{ROUTER_FAILURE_SUFFIX}'"""
 WALLET_BUDGET = f"""{BUDGET_ALLOWANCE} * (
         SELECT coalesce(max(next_attempt), 1) FROM fences WHERE subject = '{PRICE_SUBJECT_PREFIX}' || account_id
     ) + (

@@ -21,6 +21,8 @@ PRICE_SUBJECT_PREFIX = "refund_price:"
 """The value is the highest output price among the receipts that the wallet's budget has refunded, if above 1."""
 REVERSAL_INFIX = ":audit:"
 """In the id of a conviction's refund that uses no budget, because the operator held those credits."""
+ROUTER_FAILURE_SUFFIX = ":router_failure"
+"""Ends the id of an automatic refund that uses no budget, because it does not rest on the client's word alone."""
 
 _TIME_BYTES = 4
 _TIME_OFFSET = 10**9
@@ -55,6 +57,11 @@ def get_retry_range(group: CallGroup) -> tuple[str, str]:
     wallet_id, digest = group
     prefix = f"retry:{_TIME_OFFSET + get_group_time(group)}:{digest[_TIME_BYTES:].hex()}:{wallet_id}"
     return f"{prefix}:", f"{prefix};"
+
+
+def is_budgeted_refund(transfer_id: str) -> bool:
+    """The id of an operator's refund is the receipt."""
+    return ":" in transfer_id and not (REVERSAL_INFIX in transfer_id or transfer_id.endswith(ROUTER_FAILURE_SUFFIX))
 
 
 def get_refund_range(receipt: bytes) -> tuple[str, str]:

@@ -1,7 +1,7 @@
 """Returns charges to wallets: for an operator, for an undelivered answer, and for a keyless SDK retry.
 
 A refund is a transfer from the operator's revenue whose id starts with the receipt. It changes neither the receipt's
-charge nor the worker's payment. The automatic ones rest on a client's word, so each wallet has a budget for them.
+charge nor the worker's payment. Each wallet has a budget for the automatic ones that rest on a client's word alone.
 
 A call group is one API key's identical keyless requests in one hour. Each of its retries refunds the largest
 remaining charge with a lower attempt index. That sum is a function of the group's rows, and each operation credits the
@@ -17,6 +17,7 @@ from operator import attrgetter, itemgetter
 from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord
 from nobleflow.ledger.wallets.refund_rows import (
     MAX_GROUP_ROWS,
+    ROUTER_FAILURE_SUFFIX,
     format_budget_subject,
     format_retry_subject,
     get_attempt_index,
@@ -94,7 +95,7 @@ def refund_undelivered(state: LedgerState, operation: RefundUndelivered) -> Refu
     record = state.receipts.get(decode_receipt(operation.receipt))
     if record is None or record.wallet_id != operation.wallet_id:
         return RefundResult(is_reserved=False)
-    _credit_undelivered_refund(state, record)
+    _credit_undelivered_refund(state, record, has_router_failure=operation.has_router_failure)
     return RefundResult(is_reserved=record.state == "reserved")
 
 
@@ -154,18 +155,22 @@ def _credit_retry_refund(state: LedgerState, attempts: Iterable[ReceiptRecord], 
         if get_attempt_index(record) < retry_index:
             refunded_amount = get_refunded_amount(state, record)
             amount = min(total, record.charged - refunded_amount)
-            _credit_within_budget(state, record, f"{_RETRY_SUFFIX}{refunded_amount}", amount)
+            _credit_automatic_refund(state, record, f"{_RETRY_SUFFIX}{refunded_amount}", amount)
             total -= amount
 
 
-def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord) -> None:
-    _credit_within_budget(state, record, ":undelivered", record.charged - get_refunded_amount(state, record))
+def _credit_undelivered_refund(state: LedgerState, record: ReceiptRecord, *, has_router_failure: bool = False) -> None:
+    amount = record.charged - get_refunded_amount(state, record)
+    _credit_automatic_refund(state, record, ":undelivered", amount, has_router_failure=has_router_failure)
 
 
-def _credit_within_budget(state: LedgerState, record: ReceiptRecord, id_suffix: str, amount: int) -> None:
-    transfer_id = encode_receipt(record.receipt) + id_suffix
+def _credit_automatic_refund(
+    state: LedgerState, record: ReceiptRecord, id_suffix: str, amount: int, *, has_router_failure: bool = False
+) -> None:
+    needs_budget = not (has_router_failure or record.has_router_failure)
+    transfer_id = encode_receipt(record.receipt) + id_suffix + ("" if needs_budget else ROUTER_FAILURE_SUFFIX)
     is_new = transfer_id not in state.receipt_refunds.get(record.receipt, ())
-    if is_new and (amount := take_from_budget(state, record, amount)):
+    if is_new and (amount := take_from_budget(state, record, amount) if needs_budget else amount):
         credit_receipt_refund(state, record, transfer_id, amount)
 
 

@@ -216,6 +216,7 @@ def settle_receipt(state: LedgerState, operation: Settle) -> SettleResult:
     if worker_token_count > token_count or charged > record.reserved or (worker_token_count and worker_id is None):
         return SettleResult("conflict")
     record.token_count, record.end_reason, record.diagnosis = token_count, operation.end_reason, operation.diagnosis
+    record.has_router_failure = operation.has_router_failure
     _close_reservation(state, record, charged, worker_id, paid)
     refund_settlement(state, record, is_undelivered=operation.is_undelivered)
     for replaced_id in operation.replaced_worker_ids:

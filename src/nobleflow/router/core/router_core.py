@@ -165,7 +165,7 @@ class RouterCore:
         self._reachability = Reachability(outbox, membership, lambda: self.journal.list_failing_peers())
         self._forwarder = Forwarder(outbox, self._reachability)
         self._reader_registry = ReaderRegistry(
-            clock, outbox, self._reachability, ledger, random, info.boot_id, self._ticks.request_replay
+            clock, outbox, self._reachability, ledger, cluster_version, random, info.boot_id, self._ticks.request_replay
         )
         self.histories = histories = HistoryTable(outbox, membership)
         penalties = Penalties(histories, BackendCrashLimiter(membership))

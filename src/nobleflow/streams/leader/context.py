@@ -33,6 +33,10 @@ class RecordSink(Protocol):
     """An operator closes the segment, whose journal may have lost committed entries."""
     missed_heartbeat_at: float
 
+    @property
+    def holds_runs(self) -> bool:
+        """Whether the runs of its streams wait before the fence, because a commit is late."""
+
     def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
 
     def get_quorum_silence_seconds(self) -> float: ...

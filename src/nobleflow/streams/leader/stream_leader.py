@@ -14,7 +14,7 @@ from nobleflow.dataplane.writers import WriterEvent
 from nobleflow.protocol.diagnosis import AdmissionPhases
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.ledger import ReserveResult, SettleResult, WithdrawReservation
+from nobleflow.protocol.ledger import ROUTER_FAILURE_CLUSTER_VERSION, ReserveResult, SettleResult, WithdrawReservation
 from nobleflow.protocol.prices import DEFAULT_PRICE
 from nobleflow.protocol.streams import Assignment, ClosePolicy, DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
@@ -171,7 +171,7 @@ class StreamLeader:
     def resume_stream(self, now: float) -> None:
         """Continue from the committed state. Every step is idempotent, so a new leader repeats the pending one."""
         if self.state.end is not None:
-            self._settle_credits(now)
+            self._settle_credits(now, is_end_inherited=True)
         elif self._segment.is_forced:
             self.end_stream("journal_lost", now)
         elif reason := self._writer.find_finish_reason():  # A leader can fail between the last tokens and their END.
@@ -400,7 +400,7 @@ class StreamLeader:
             elif may_ask:
                 self._reservation.request_extension(self._writer.row.next_offset, self._receive_extension)
 
-    def _settle_credits(self, now: float) -> None:
+    def _settle_credits(self, now: float, *, is_end_inherited: bool = False) -> None:
         self._apply_event(Event.END_COMMITTED, now)
         if self.state.end and self.state.end.is_withdrawn:
             withdrawal = WithdrawReservation(self.receipt, self.request.wallet_id)
@@ -410,6 +410,9 @@ class StreamLeader:
         operation = build_settlement(
             state.build_summary(), is_undelivered=state.is_undelivered, diagnosis=build_diagnosis(state)
         )
+        if is_end_inherited and state.is_non_streaming:  # Its response follows END, so the failure may have lost it.
+            is_allowed = self._context.cluster_version.value >= ROUTER_FAILURE_CLUSTER_VERSION
+            operation = replace(operation, has_router_failure=is_allowed)
         if self.request.audit:
             operation = replace(operation, answer=describe_answer(state, self.request.audit))
         price = self.request.price or DEFAULT_PRICE

@@ -35,7 +35,7 @@ class StreamView:
 
     @property
     def awaits_verdict(self) -> bool:
-        return self.row.matcher_index != 0 and self._grammars.awaits_verdict(self.row)
+        return self._segment.holds_runs or (self.row.matcher_index != 0 and self._grammars.awaits_verdict(self.row))
 
     @property
     def has_long_request(self) -> bool:

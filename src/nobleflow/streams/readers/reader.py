@@ -24,6 +24,7 @@ from nobleflow.streams.messages import (
     Subscribe,
     Unsubscribe,
 )
+from nobleflow.streams.readers.lost_answers import LostAnswers
 from nobleflow.streams.readers.replay_queue import ReplayQueue
 from nobleflow.streams.readers.shares import ReaderShares
 
@@ -51,6 +52,7 @@ class ReaderContext:
     """By receipt."""
     pending_closes: dict[int, tuple[SourceLease, Unsubscribe]]
     """By reader id: the cancelling closes that no leader has confirmed."""
+    lost_answers: LostAnswers
     shares: ReaderShares = field(default_factory=ReaderShares)
 
     def find_exceeded_limit(self, receipt: str) -> str | None:
@@ -85,6 +87,7 @@ class Reader:
         "created_at",
         "is_caller",
         "is_closed",
+        "is_keyless_caller",
         "is_non_streaming",
         "is_started",
         "lease",
@@ -107,6 +110,8 @@ class Reader:
         self._answered_challenge: float | None = None
         self.is_caller = False
         """Its request creates the stream, or repeats that creation."""
+        self.is_keyless_caller = False
+        """Only this response can tell the caller the receipt."""
         self.is_non_streaming = self.cancels_on_close = False
         """As in a caller's NewStream."""
         self.check_deletion: DeletionCheck | None = None
@@ -179,8 +184,11 @@ class Reader:
     def close(
         self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
     ) -> None:
+        cancels = is_by_client and self.cancels_on_close
+        self._detach(cancels=cancels, has_missed_receipt=has_missed_receipt, has_successor=has_successor)
+
+    def _detach(self, *, cancels: bool, has_missed_receipt: bool, has_successor: bool) -> None:
         if not self.is_closed and self.lease is not None:
-            cancels = is_by_client and self.cancels_on_close
             message = Unsubscribe(
                 self._receipt, self.reader_id, cancels, has_missed_receipt, self.sink.first_reader_id, has_successor
             )
@@ -314,11 +322,23 @@ class Reader:
             self.subscribe(now)
 
     def fail(self, error: RequestError, *, has_successor: bool = False) -> None:
-        if not self.is_closed:
+        if self.is_closed:
+            return
+        if self.lease is not None and self.is_keyless_caller and not self.sink.has_sent_receipt:
+            self._cancel_unknown_stream(self.lease)
+        else:
             if self.lease is not None and self.lease.source_id is None:
                 self._abandon_lease(self.lease)
             self.close(has_successor=has_successor)
-            self.sink.fail(error)
+        self.sink.fail(error)
+
+    def _cancel_unknown_stream(self, lease: SourceLease) -> None:
+        """The caller can neither resume nor report this stream, and a later leader assumes that it has the receipt."""
+        # A client can cause a leader's refusal, but neither the loss of the leader nor a timeout after its proof.
+        is_router_fault = lease.source_id is None or not self.is_started
+        if is_router_fault and self._answered_challenge is not None and self._wallet_id is not None:
+            self._context.lost_answers.add_receipt(self._receipt, self._wallet_id)
+        self._detach(cancels=True, has_missed_receipt=True, has_successor=False)
 
     def send_comment(self, text: str) -> None:
         self._output.send_comment(text)

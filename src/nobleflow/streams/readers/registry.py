@@ -12,8 +12,9 @@ from nobleflow.dataplane.readers import ReaderTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
-from nobleflow.protocol.ledger import ClusterMetadata
+from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.timeouts import KEEPALIVE_CHECK_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     ConfirmReaderGroup,
@@ -27,11 +28,13 @@ from nobleflow.streams.messages import (
     ReleaseReader,
     RenewReaderGroup,
 )
+from nobleflow.streams.readers.lost_answers import LostAnswers
 from nobleflow.streams.readers.queries import QueryTable
 from nobleflow.streams.readers.reader import Reader, ReaderContext
 from nobleflow.streams.readers.replay_queue import ReplayQueue
 
-_CLOSE_SEARCH_SECONDS = 10.0
+_CLOSE_SEARCH_SECONDS = 300.0
+"""The default resume window, after which a leader beyond a partition has ended the stream by itself."""
 
 
 class ReaderRegistry:
@@ -40,7 +43,8 @@ class ReaderRegistry:
         clock: Clock,
         outbox: Outbox,
         reachability: Reachability,
-        metadata: ClusterMetadata,
+        ledger: LedgerPort,
+        cluster_version: ClusterVersion,
         random: Random,
         boot_id: int,
         request_replay: Callable[[float], None],
@@ -61,9 +65,10 @@ class ReaderRegistry:
             ReplayQueue(request_replay),
             Counter(),
             {},
+            LostAnswers(clock, ledger, cluster_version),
         )
         self.shares = self._context.shares
-        self.queries = QueryTable(self._context, metadata, random)
+        self.queries = QueryTable(self._context, ledger, random)
         self._next_silence_check_at = 0.0
         self._cut_link_ids: set[ProcessId] = set()
 
@@ -121,6 +126,7 @@ class ReaderRegistry:
         for reader in self.leases.check_timeouts(now):
             reader.renew_lease(now)
         self._repeat_closes(now)
+        self._context.lost_answers.check_timeouts(now)
         if now >= self._next_silence_check_at:
             is_late = now > self._next_silence_check_at + KEEPALIVE_CHECK_SECONDS / 2
             self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS

@@ -11,6 +11,7 @@ from typing import Protocol
 import numpy as np
 
 from nobleflow.dataplane.batches import RunBatch
+from nobleflow.dataplane.held_runs import HeldRuns
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.token_store import StallCause
 from nobleflow.dataplane.writers import WriterEvent
@@ -139,6 +140,7 @@ class Segment:
         now = self._table.context.clock.monotonic()
         if now > self._commit_deadline:
             self._delay_cause = max(self._delay_cause, StallCause.SLOW_COMMIT)
+            self._table.held_runs.hold_segment(self.number)
             return
         if self._records:
             self._cut_entry()
@@ -147,6 +149,14 @@ class Segment:
             self._table.journal.propose_entry(self.segment_id, entry)
         self._entries.clear()
 
+    @property
+    def holds_runs(self) -> bool:
+        return self.number in self._table.held_runs.batches
+
+    @property
+    def awaits_commit(self) -> bool:
+        return self._commit_deadline < inf
+
     def may_end_stall(self) -> bool:
         return bool(self._entries) or any(
             type(record) is Tokens or (type(record) is Assign and record.epoch > 1) for record in self._records
@@ -154,7 +164,7 @@ class Segment:
 
     def apply_entry(self, payload: bytes) -> None:
         self._commit_deadline, own_entries = inf, self._uncommitted_entries
-        if self._records or self._entries:
+        if self._records or self._entries or self.holds_runs:
             self._table.mark_dirty(self)
         is_own_entry = own_entries and own_entries[0][0] == payload
         apply_records(self.streams, own_entries.popleft()[1] if is_own_entry else decode_records(payload), self)
@@ -248,6 +258,7 @@ class Segment:
                 leader.release_stream()
         self._records, self._entries = [], []
         self._uncommitted_entries.clear()
+        self._table.held_runs.batches.pop(self.number, None)
         self._commit_deadline = inf
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
@@ -337,6 +348,7 @@ class SegmentTable:
         self._segments_by_number: dict[int, Segment] = {}
         self._segment_numbers = count()
         self._dirty_segments: dict[Segment, None] = {}
+        self.held_runs = HeldRuns()
 
     def get_segment(self, segment_id: SegmentId) -> Segment:
         segment = self.segments.get(segment_id)
@@ -355,6 +367,13 @@ class SegmentTable:
         return [segment for segment in self.segments.values() if segment.is_leading]
 
     def receive_runs(self, batch: RunBatch, now: float) -> None:
+        if self.held_runs.batches:
+            for part in self.held_runs.filter_batch(batch, self.context.writers.table.rows):
+                self._check_runs(part, now)
+        else:
+            self._check_runs(batch, now)
+
+    def _check_runs(self, batch: RunBatch, now: float) -> None:
         """Propose the tokens that pass their streams' fences, and only then any END that they cause."""
         for leader in self.context.writers.list_unproven_owners(batch):
             leader.require_proof(now)
@@ -377,6 +396,10 @@ class SegmentTable:
 
     def propose_entries(self, is_between_ticks: bool) -> None:
         """An entry between two ticks costs each member a log write, so only those that may end a stall go then."""
+        held_batches = self.held_runs.batches
+        for number in [key for key in held_batches if not self._segments_by_number[key].awaits_commit]:
+            self._check_runs(held_batches.pop(number), self.context.clock.monotonic())
+            self.events.request_local_delivery()
         if self.context.grammars.queued_runs.runs:
             self.context.grammars.submit_runs(self.context.clock.monotonic())
         for segment in [item for item in self._dirty_segments if not is_between_ticks or item.may_end_stall()]:
@@ -428,4 +451,5 @@ class SegmentTable:
     def release_segment(self, segment_id: SegmentId) -> None:
         if segment := self.segments.pop(segment_id, None):
             del self._segments_by_number[segment.number]
+            self.held_runs.batches.pop(segment.number, None)
             segment.clear_streams()
