@@ -5,6 +5,7 @@ import pytest
 from nobleflow.streams.readers.reader import Reader
 from tests.simulation.cluster.clients import RESPONSE_CLASSES
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.responses import ChatResponse
 from tests.simulation.cluster.sdk_calls import get_receipt_amounts
 from tests.simulation.stored_streams import query_stream
 from tests.support.simulation.undelivered_answers import WHOLE_ANSWER, create_cluster, get_wallet_amounts
@@ -267,3 +268,24 @@ def test_many_retries_neither_stall_nor_join_a_stream_whose_reader_is_distant(mo
 
     assert {response.error and response.error.code for response in responses} == {"overloaded"}
     assert token_count > 100
+
+
+def test_concurrent_repeats_of_a_transport_replace_a_cancelled_stream_once():
+    cluster = SimulatedCluster().start()
+    for router in cluster.routers:
+        cluster.add_worker(router=router)
+    cluster.advance_time(1.5)
+    fields = {"api": "chat", "is_streaming": False, "idempotency_key": "key", "numbers_attempts": True}
+    first_attempt = cluster.open_stream(answer_length=100, **fields)
+    cluster.advance_time(0.5)
+    first_attempt.disconnect()
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+
+    responses = [
+        ChatResponse(router.processes[0], first_attempt.request.encode_creation(index), handle_update=lambda _: None)
+        for index, router in enumerate(cluster.routers, 1)
+    ]
+    cluster.run_until(lambda: all(item.end for item in responses) and not cluster.ledger.count_open_reservations())
+
+    assert len({response.receipt for response in responses}) == 1
+    assert [record.charged for record in cluster.ledger.state.receipts.values() if record.is_accepted] == [0, 100]

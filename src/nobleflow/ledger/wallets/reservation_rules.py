@@ -75,9 +75,9 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) 
         return ReceiptRecord(receipt, wallet_id, "unauthorized")
 
     key_digest = None if operation.idempotency_key is None else compute_key_digest(operation.idempotency_key)
-    if key_digest and (not operation.replaces_idempotency_key or is_key_closed(state, wallet_id, key_digest)):
-        known = find_key(state, operation, key_digest)
-        if known:
+    if key_digest and (known := find_key(state, operation, key_digest)):
+        is_replaceable = operation.replaces_idempotency_key and not is_key_closed(state, wallet_id, key_digest)
+        if not (is_replaceable and operation.replaced_receipt in (None, known.earlier_receipt)):
             earlier_receipt = decode_receipt(known.earlier_receipt) if known.earlier_receipt else None
             return ReceiptRecord(receipt, wallet_id, known.status, earlier_receipt=earlier_receipt)
 
