@@ -17,4 +17,4 @@ rely on knowing every other effect of that restore.
 
 **Test.** `test_speculation_does_not_change_the_penalties_of_a_recurrent_model`.
 
-**Cost.** Such a server gains nothing from speculation, and makes four times as many calls.
+**Cost.** Such a server gains nothing from speculation, and makes four times as many calls. The detection cannot tell sliding-window layers from recurrent ones, so those pay too.

@@ -4,6 +4,7 @@ Decisions take effect in `cache` at once. The server's part is queued, and runs 
 See journal/llama-context-cache.md.
 """
 
+import math
 import time
 from array import array
 from collections import deque
@@ -22,6 +23,8 @@ MIN_REUSED_TOKENS = 64
 """A shorter common prefix, such as the template's header, does not justify displacing a recent conversation."""
 MAX_EXTRA_SEQUENCES = 2
 """Each further job slows the others."""
+CHECKPOINT_WINDOW_TOKENS = 31 * 64
+"""By default the server keeps a slot's last 32 checkpoints, which are at least 64 tokens apart."""
 
 
 class SlotLayout(NamedTuple):
@@ -39,6 +42,8 @@ class SlotLayout(NamedTuple):
 @dataclass(slots=True, eq=False)
 class Slot:
     index: int
+    needs_checkpoints: bool
+    """With recurrent or sliding-window layers, the server can shorten the cache only to a checkpoint."""
     scope: bytes | None = None
     """Only jobs of this scope may reuse the cache. The time to the first token would reveal it to others."""
     token_ids: list[int] = field(default_factory=list)
@@ -50,6 +55,8 @@ class Slot:
     """The operations that must precede its job's first call."""
     has_job_call: bool = False
     """Until its job has made a call, `token_ids` may belong to another response."""
+    min_checkpoint: float = 0
+    """No checkpoint is known to precede this position. A restore brings none, and the next call creates one."""
 
     def count_cached_tokens(self, scope: bytes, context: list[int]) -> int:
         if scope != self.scope:
@@ -57,7 +64,9 @@ class Slot:
         if context[: len(self.token_ids)] == self.token_ids:  # As in every decoding step.
             return len(self.token_ids)
         differences = (index for index, (a, b) in enumerate(zip(self.token_ids, context, strict=False)) if a != b)
-        return next(differences, min(len(self.token_ids), len(context)))
+        count = next(differences, min(len(self.token_ids), len(context)))
+        # Without a checkpoint, the server would evaluate the whole prompt in a call that the worker takes for short.
+        return 0 if self.needs_checkpoints and count < self.min_checkpoint else count
 
 
 class _Operation(NamedTuple):
@@ -76,7 +85,6 @@ class SlotTable:
         *,
         needs_checkpoints: bool,
     ) -> None:
-        """With `needs_checkpoints`, the server can shorten a cache only to a checkpoint, and a restore has none."""
         self._needs_checkpoints = needs_checkpoints
         self.layout = layout
         self.cache = ContextCache(
@@ -90,7 +98,7 @@ class SlotTable:
         self._client = client
         self._host_memory = host_memory
         self._prefill_tokens_per_second = prefill_tokens_per_second
-        self._slots = [Slot(index) for index in range(layout.server_slot_count)]
+        self._slots = [Slot(index, needs_checkpoints) for index in range(layout.server_slot_count)]
         self._operations: deque[_Operation] = deque()
 
     def acquire_slot(
@@ -101,7 +109,7 @@ class SlotTable:
         if self.layout.shared_token_count and reserved_token_count > unused_count:
             return None
         hit = self.cache.take_hit(job, context)
-        if hit and not self._is_worth_using(hit):
+        if hit and not (self._can_reuse(hit, context) and self._is_worth_using(hit)):
             if hit.is_continued:
                 self._erase_entry(hit.entry)
             hit = None
@@ -131,11 +139,15 @@ class SlotTable:
             slot.scope, slot.token_ids, slot.is_erased = None, [], True
         self.cache.remove_entries([entry.receipt for entry in self.cache.list_slot_entries()])
 
+    def _can_reuse(self, hit: CacheHit, context: list[int]) -> bool:
+        if not self._needs_checkpoints or hit.token_count == len(hit.entry.token_ids):
+            return True
+        index = hit.entry.slot_index
+        return index is not None and self._slots[index].count_cached_tokens(hit.entry.scope, context) > 0
+
     def _is_worth_using(self, hit: CacheHit) -> bool:
         """An entry that the job does not continue stays in the cache, so ignoring it loses nothing."""
         entry = hit.entry
-        if self._needs_checkpoints and entry.slot_index is None and hit.token_count < len(entry.token_ids):
-            return False
         if hit.is_continued:
             return True
         if entry.slot_index is not None:
@@ -225,6 +237,7 @@ class SlotTable:
         entry, start_time = hit.entry, time.perf_counter()
         if await self._host_memory.restore_slot(slot.index, entry):
             slot.scope, slot.token_ids = entry.scope, list(entry.token_ids)
+            slot.min_checkpoint = math.inf
             self.cache.restores.record_copy(len(entry.token_ids), time.perf_counter() - start_time)
         if hit.is_continued:
             self._host_memory.delete_copy(entry)
@@ -233,15 +246,17 @@ class SlotTable:
         self, slot: Slot, scope: bytes, context: list[int], token_count: int, settings: dict[str, Any]
     ) -> Completion:
         """Extend the slot's cache to `context`, and sample `token_count` tokens."""
-        reuses_cache, cached_count = slot.scope == scope, slot.count_cached_tokens(scope, context)
+        cached_count = slot.count_cached_tokens(scope, context)
         slot.token_ids, slot.is_erased, slot.has_job_call = context[:cached_count], False, True
         if cached_count == len(context):
             # With recurrent layers, the server aborts if a prompt ends where the cache or a checkpoint does.
             # So no prompt is a prefix of the cache: this call replaces the last token.
             await self._client.complete(slot.index, [*context[:-1], 0 if context[-1] else 1], 1, settings, True)
-        completion = await self._client.complete(slot.index, context, token_count, settings, reuses_cache)
+        completion = await self._client.complete(slot.index, context, token_count, settings, cached_count > 0)
         # The server has not evaluated the last token that it sampled.
         slot.scope, slot.token_ids, slot.is_erased = scope, context + completion.tokens[:-1], False
+        min_checkpoint = min(slot.min_checkpoint, len(context)) if cached_count else 0
+        slot.min_checkpoint = max(min_checkpoint, len(context) - CHECKPOINT_WINDOW_TOKENS)
         return completion
 
     def close(self) -> None:

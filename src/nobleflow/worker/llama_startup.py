@@ -31,7 +31,8 @@ CALIBRATION_TOKENS = 192
 DEFAULT_SERVER_SLOT_COUNT = 4
 """Without --parallel, the server has this many slots in one context, and reports the whole context for each."""
 
-_RECURRENCE_TEST_TOKENS = 24
+_CHECKPOINT_TEST_TOKENS = 24
+_TRUE_VALUES = ("1", "on", "true", "enabled")
 _REQUEST = GenerationRequest(ignore_eos=True)
 
 
@@ -81,10 +82,14 @@ async def create_llama_generator(
         except UnsuitableDirectoryError as error:
             print_event(HostCacheDisabled(str(error)))
     layout = await _find_slot_layout(sampler, loaded_model, slot_count, context)
-    is_recurrent = await _detect_recurrent_layers(sampler, context[:_RECURRENCE_TEST_TOKENS])
+    needs_checkpoints = await _detect_need_for_checkpoints(sampler, context[:_CHECKPOINT_TEST_TOKENS])
+    if needs_checkpoints and loaded_model.has_sliding_window and layout.shared_token_count:
+        # The server aborts if other slots have taken the cells that a checkpoint of such layers needs.
+        if slot_count:
+            raise LlamaServerError(SHARED_CONTEXT_ADVICE)
+        layout = SlotLayout(1)
     for slot_index in range(properties.total_slots):  # An earlier run may have left conversations.
         await host_memory.clear_slot(slot_index)
-    needs_checkpoints = is_recurrent or loaded_model.has_sliding_window
     profile = GeneratorProfile(
         model,
         fingerprint,
@@ -105,7 +110,7 @@ async def create_llama_generator(
         predictor,
         properties.context_tokens,
         # After a rejected draft, the server restores a recurrent state but applies the penalties wrongly.
-        needs_single_tokens=is_recurrent and may_speculate,
+        needs_single_tokens=needs_checkpoints and may_speculate,
     )
 
 
@@ -121,6 +126,7 @@ async def _find_slot_layout(
             raise LlamaServerError(SHARED_CONTEXT_ADVICE)
         return SlotLayout(1)
     is_unified = process is not None and any(map(process.has_flag, ("--kv-unified", "-kvu")))
+    is_unified |= process is not None and (process.environment or {}).get("LLAMA_ARG_KV_UNIFIED") in _TRUE_VALUES
     is_shared = is_unified or (not slot_count and properties.total_slots == DEFAULT_SERVER_SLOT_COUNT)
     return SlotLayout(server_slot_count, properties.context_tokens if is_shared else 0)
 
@@ -131,8 +137,8 @@ async def _time_prefill(sampler: ServerSampler, context: list[int]) -> float:
     return time.perf_counter() - start_time
 
 
-async def _detect_recurrent_layers(sampler: ServerSampler, context: list[int]) -> bool:
-    """Their state cannot be truncated, so the server evaluates more than the one token in which a prompt differs."""
+async def _detect_need_for_checkpoints(sampler: ServerSampler, context: list[int]) -> bool:
+    """With recurrent or sliding-window layers, the server evaluates more than the token in which a prompt differs."""
     await sampler.sample_tokens(0, context, 1, _REQUEST, reuses_cache=False)
     completion = await sampler.sample_tokens(0, [*context[:2], 0], 1, _REQUEST, reuses_cache=True)
     return completion.timings.prompt_n > 1

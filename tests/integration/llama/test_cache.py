@@ -2,11 +2,13 @@
 
 import tempfile
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.worker import Accepted, Forget, Refused, Stop
+from nobleflow.worker import llama_startup
 from nobleflow.worker.context_cache import CopyMeter
 from tests.integration.llama.gguf_files import get_token_id, write_model
 from tests.support.waiting import wait_until
@@ -71,18 +73,44 @@ async def test_restored_conversation_does_not_resume_from_another_wallets_checkp
     start_server, start_worker, save_directory, monkeypatch, tmp_path
 ):
     """To step back beyond a sliding window, the server loads a checkpoint, which it keeps with the slot."""
+    # Otherwise the worker would not ask for that step.
+    monkeypatch.setattr(llama_startup, "_detect_need_for_checkpoints", AsyncMock(return_value=False))
     model_file = write_model(tmp_path / "gemma.gguf", sliding_window=64)
     options = ("--parallel", 1, "--ubatch-size", 64, "--slot-save-path", save_directory)
     server = await start_server(*options, model=model_file)
     router, evaluated_counts = await start_worker(server), record_evaluated_counts(server, monkeypatch)
-    turns = [("a" * 900, 0), ("b" * 300, 0), ("a" * 901, 900), ("a" * 500 + "c", 500)]
-    for index, (text, cached_count) in enumerate(turns):
+    for receipt, text in (("first", "a" * 900), ("other", "b" * 300), ("edited", "a" * 500 + "c")):
         evaluated_counts.clear()
-        start_turn(router, f"turn-{index}", list(map(get_token_id, text)), text[0].encode(), 1)
-        await wait_for_answer(router, f"turn-{index}")
-        assert router.list_frames(Accepted)[-1].cached_token_count == cached_count
+        start_turn(router, receipt, list(map(get_token_id, text)), text[0].encode(), 1)
+        await wait_for_answer(router, receipt)
 
+    assert router.list_frames(Accepted)[-1].cached_token_count == 500
     assert evaluated_counts[-1] == 501
+
+
+async def test_cached_tokens_of_a_recurrent_model_are_those_that_the_server_skips(
+    start_server, start_worker, save_directory, monkeypatch, tmp_path
+):
+    """The server may evaluate the tokens since its previous checkpoint again, but never the whole prompt."""
+    options = ("--parallel", 1, "--ctx-size", 4096, "--slot-save-path", save_directory)
+    server = await start_server(*options, model=write_model(tmp_path / "lfm2.gguf", is_recurrent=True))
+    router, evaluated_counts = await start_worker(server), record_evaluated_counts(server, monkeypatch)
+    for index, (text, max_tokens, cached_count) in enumerate(
+        [
+            ("a" * 900, 100, 0),
+            ("a" * 900 + "?", 2300, 900),
+            ("a" * 900 + "?!", 1, 0),  # That answer has displaced the prompt's checkpoints.
+            ("b" * 10, 1, 0),
+            ("a" * 900 + "?!" + "c" * 20, 10, 902),
+            ("a" * 900 + "?!" + "c" * 20 + "?", 1, 922),
+            ("a" * 800 + "?", 1, 0),  # The restore has brought no checkpoint.
+        ]
+    ):
+        evaluated_counts.clear()
+        start_turn(router, f"turn-{index}", list(map(get_token_id, text)), text[0].encode(), max_tokens)
+        await wait_for_answer(router, f"turn-{index}", timeout_seconds=120)
+        assert router.list_frames(Accepted)[-1].cached_token_count == cached_count
+        assert max(evaluated_counts) < 100 or not cached_count
 
 
 @pytest.mark.parametrize("layers", [{"sliding_window": 64}, {"is_recurrent": True}], ids=str)
@@ -141,3 +169,13 @@ async def test_extra_sequences_fill_a_shared_context_without_losing_their_caches
     for letter, prompt in prompts.items():
         assert await wait_for_answer(router, letter) == (await fetch_cold_answer(reference, prompt, 100), "length")
     assert [count for count in evaluated_counts if count > 1] == [70] * 3 and not router.list_frames(Refused)
+
+
+async def test_edit_does_not_abort_a_server_whose_sliding_windows_share_a_context(start_server, start_worker, tmp_path):
+    """The first conversation's checkpoint fills the cache of those layers, of which the others then take a part."""
+    model_file = write_model(tmp_path / "gemma.gguf", sliding_window=64)
+    server = await start_server("--parallel", 3, "--kv-unified", "--ctx-size", 2048, model=model_file)
+    router, reference = await start_worker(server), await start_server("--ctx-size", 2048, model=model_file)
+    for index, text in enumerate(("a" * 1000, "b" * 200, "c" * 200, "a" * 520 + "?")):
+        start_turn(router, f"turn-{index}", prompt := list(map(get_token_id, text)), text[0].encode(), 1)
+        assert (await wait_for_answer(router, f"turn-{index}"))[0] == await fetch_cold_answer(reference, prompt, 1)

@@ -48,6 +48,6 @@ def connect_generator(generator):
     return connection
 
 
-async def wait_for_answer(router, receipt):
-    await wait_until(lambda: any(run.finish_reason for run in router.list_runs(receipt)))
+async def wait_for_answer(router, receipt, timeout_seconds=30):
+    await wait_until(lambda: any(run.finish_reason for run in router.list_runs(receipt)), timeout_seconds)
     return router.list_token_ids(receipt), router.list_runs(receipt)[-1].finish_reason
