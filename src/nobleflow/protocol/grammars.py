@@ -4,6 +4,7 @@ The grammar fixes every byte around the JSON values, and agrees with the routers
 ends and where the calls begin.
 """
 
+import itertools
 import json
 import re
 from collections.abc import Mapping, Sequence
@@ -89,14 +90,22 @@ def starts_with_free_text(grammar: str) -> bool:
 
 
 def _format_value_schema(schema: Schema, calls: CallOptions | None) -> str:
-    """If a call is JSON too, no value may begin as a call does."""
+    """If a call is JSON too, no value may begin as a call does.
+
+    The value keeps its usual spacing if it can do without the key of the arguments, or another key must precede that.
+    """
     if calls is None or calls.tool_format.syntax.allows_leading_text:
         return _format_schema(schema, {})
     if not calls.trigger_includes_name:
         return _format_schema(schema, {"key_separator": ":"})
     key = calls.tool_format.syntax.arguments_prefix.split('"')[2]
-    if schema.get("properties") and json.dumps(key) not in json.dumps(schema):
-        return _format_schema({**schema, "properties": {**schema["properties"], key: False}}, {})
+    properties, required_keys = schema.get("properties", {}), schema.get("required", [])
+    is_composed = not schema.keys().isdisjoint(("allOf", "anyOf", "oneOf", "$ref", "const", "enum"))
+    if json.dumps(key) not in json.dumps(schema if is_composed else [*properties, *required_keys]):
+        return _format_schema({**schema, "properties": {**properties, key: False}}, {})
+    earlier_keys = itertools.takewhile(key.__ne__, properties)
+    if not is_composed and any(name != "name" and name in required_keys for name in earlier_keys):
+        return _format_schema(schema, {})
     return _format_schema(schema, {"item_separator": ","})
 
 

@@ -337,7 +337,13 @@ def define_format(schema):
         (define_format(PERSON), '{"name": "greet", "age": 7}'),
         (define_format(OPEN_PERSON), '{"name": "greet", "param": 7}'),
         (define_format(define_object(name={}, parameters={})), '{"name": "Alice","parameters": 7}'),
-        ({"response_format": {"type": "json_object"}}, '{"name": "Alice"}'),
+        (define_format(define_object(name={}, a={}, parameters={})), '{"name": "greet", "a": 1, "parameters": 7}'),
+        (
+            define_format(define_object(name={}, a=define_object(parameters={}))),
+            '{"name": "greet", "a": {"parameters": 7}}',
+        ),
+        (define_format({"anyOf": [PERSON, {"type": "null"}]}), '{"name": "greet", "age": 7}'),
+        ({"response_format": {"type": "json_object"}}, '{"name": "greet", "description": "Greets"}'),
     ],
 )
 async def test_llama3_json_answer_that_begins_with_a_name_is_content(api, sdk, fields, text):

@@ -75,7 +75,8 @@ def describe_early_end(info: StreamInfo, end: StreamEnd) -> str:
             f"the prompt, of prompt_token_count={end.prompt_token_count}, does not fit the model's context_tokens, "
             "vocabulary or chat template, or a schema is too complex to follow"
         )
-    return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}"
+    refund = ", refunded within the wallet's budget" if end.reason == "invalid_prompt" and end.token_count else ""
+    return f"{cause}; receipt={info.receipt} is charged for token_count={end.token_count}{refund}"
 
 
 def build_early_end_error(request: Request, info: StreamInfo, end: StreamEnd) -> OpenAiError:
