@@ -62,3 +62,6 @@ be held for each accepted stream, and those slots count toward the wallet's shar
 
 Expected to fail, in `tests/known_issues/test_worker_issues.py`:
 `test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_workers`.
+
+Two such requests were found after release 0.6.0, and are fixed in the worker: [inference-3](inference-3-a-prefix-of-the-cache-aborted-recurrent.md) and
+[windows-1](windows-1-an-edit-aborted-a-shared-slidingwindow-cache.md). Neither limited its wallet, because each request then succeeded on another worker.

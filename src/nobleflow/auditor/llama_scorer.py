@@ -28,7 +28,7 @@ from nobleflow.protocol.worker import ServedModel
 from nobleflow.worker.grammar import TokenMask
 from nobleflow.worker.grammar_process import BackgroundMatcher, MatcherPool
 from nobleflow.worker.interface import WorkerError
-from nobleflow.worker.llama_candidates import CandidateSampler
+from nobleflow.worker.llama_candidates import DENYING_BIAS, CandidateSampler
 from nobleflow.worker.llama_client import LlamaRequestError, PromptTooLongError
 from nobleflow.worker.llama_draw import Settings
 from nobleflow.worker.llama_formats import detect_formats
@@ -42,7 +42,13 @@ from nobleflow.worker.llama_probe import (
     tokenize_probe_text,
 )
 from nobleflow.worker.llama_prompts import PromptBuilder, create_prompt_builder
-from nobleflow.worker.llama_sampling import apply_request, build_draw_key, build_greedy_settings, is_seeded
+from nobleflow.worker.llama_sampling import (
+    apply_request,
+    build_draw_key,
+    build_greedy_settings,
+    count_allowed_control_tokens,
+    is_seeded,
+)
 from nobleflow.worker.llama_tokens import list_tokens
 from nobleflow.worker.llama_weights import WeightsVerifier
 
@@ -61,7 +67,7 @@ class LlamaScorer:
         loaded_model: LoadedModel,
         prompt_builder: PromptBuilder,
         tokens: list[bytes],
-        stop_token_ids: list[int],
+        sampler: CandidateSampler,
         matcher_pool: MatcherPool,
         context: LlamaContext,
         executor: ThreadPoolExecutor,
@@ -72,7 +78,7 @@ class LlamaScorer:
         self._prompt_builder = prompt_builder
         self._vocabulary_size = len(tokens)
         self._default_options = loaded_model.default_options
-        self._sampler = CandidateSampler(tokens, stop_token_ids)
+        self._sampler = sampler
         self._matcher_pool = matcher_pool
         self._context = context
         self._executor = executor
@@ -144,7 +150,13 @@ class LlamaScorer:
                 return math.inf if offset < len(answer.token_ids) else 0.0
             token_ids = answer.token_ids[offset : offset + 1] or self._sampler.stop_token_ids
             draw_key, prefix = build_draw_key(answer.request, offset), context[: prompt_count + offset]
-            return compute_margin(self._sampler, settings, prefix, mask, draw_key, logits, token_ids)
+            margin = compute_margin(self._sampler, settings, prefix, mask, draw_key, logits, token_ids)
+            control_ids = self._sampler.control_token_ids
+            if margin and count_allowed_control_tokens(answer.request, answer.token_ids[:offset], control_ids) <= 0:
+                logits = logits.copy()  # The first margin is that of a worker of 0.6.0, which denies none.
+                logits[list(control_ids)] += DENYING_BIAS
+                margin = min(margin, compute_margin(self._sampler, settings, prefix, mask, draw_key, logits, token_ids))
+            return margin
 
         grammar = answer.request.grammar
         matcher = None if grammar is None else BackgroundMatcher(self._matcher_pool, grammar, lambda is_ready: None)
@@ -219,7 +231,8 @@ async def open_llama_scorer(
             distance = await asyncio.wrap_future(executor.submit(_measure_distance, context, token_ids, probe))
             if difference := describe_difference(probe, stop_token_ids, distance, QUANTIZED_TOLERANCE):
                 raise ConfigError(f"cannot audit model={model.name!r} with {program=}: {difference}")
-        yield LlamaScorer(model, loaded_model, prompt_builder, tokens, stop_token_ids, matcher_pool, context, executor)
+        sampler = CandidateSampler(tokens, stop_token_ids, control_token_ids)
+        yield LlamaScorer(model, loaded_model, prompt_builder, tokens, sampler, matcher_pool, context, executor)
 
 
 def _measure_distance(context: LlamaContext, token_ids: list[int], probe: ModelProbe) -> float:

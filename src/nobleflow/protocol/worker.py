@@ -34,6 +34,9 @@ MAX_ROUTER_FRAME_BYTES = 8 << 20
 MAX_SLOTS = 64
 MAX_JOBS = 256
 MAX_RUN_TOKENS = 255
+EMPTY_TOKEN_ALLOWANCE = 8
+TOKENS_PER_EMPTY_TOKEN = 8
+"""Beyond the allowance, at most one in this many tokens of an epoch may render nothing."""
 MAX_CLAIMS_PER_SECOND = 20
 MAX_CLAIM_BURST = MAX_JOBS
 CONTEXT_CACHE = "context_cache"

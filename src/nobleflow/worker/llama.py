@@ -18,11 +18,16 @@ from nobleflow.worker.grammar import TokenMask
 from nobleflow.worker.grammar_process import BackgroundMatcher, Draft, MatcherPool
 from nobleflow.worker.interface import GeneratorListener, GeneratorProfile
 from nobleflow.worker.job import Job
-from nobleflow.worker.llama_candidates import CandidateSampler
+from nobleflow.worker.llama_candidates import DENYING_BIAS, CandidateSampler
 from nobleflow.worker.llama_client import END_OF_ANSWER, Completion, LlamaClient, LlamaRequestError, PromptTooLongError
 from nobleflow.worker.llama_job import SlotJob
 from nobleflow.worker.llama_prompts import PromptBuilder
-from nobleflow.worker.llama_sampling import ServerSampler, build_draw_key, draws_plain_tokens
+from nobleflow.worker.llama_sampling import (
+    ServerSampler,
+    build_draw_key,
+    count_allowed_control_tokens,
+    draws_plain_tokens,
+)
 from nobleflow.worker.llama_slots import SlotTable
 from nobleflow.worker.llama_timing import MAX_CHUNK_SECONDS, PREDICTION_MARGIN, SHORT_CHUNK_SECONDS, Step, StepPredictor
 
@@ -339,6 +344,11 @@ class LlamaGenerator:
         if state.has_left_slot:
             return
         settings = self._sampler.build_settings(job.request, offset)
+        control_ids = self._candidate_sampler.control_token_ids
+        allowed_count = count_allowed_control_tokens(job.request, context[job.prompt_token_count :], control_ids)
+        token_count = int(min(token_count, max(1, allowed_count)))
+        if allowed_count <= 0:
+            settings["logit_bias"] = [(token_id, DENYING_BIAS) for token_id in control_ids]
         complete = partial(self._slots.complete, state.slot, state.cache_scope, context, token_count)
         try:
             if token_count > 1 or (mask is None and not draws_plain_tokens(job.request)):

@@ -24,6 +24,7 @@ SECOND_CANDIDATE_COUNT, SECOND_RAISED_COUNT = 512, 16
 """For a second call, after a large mask has denied all candidates. The raised tokens guarantee a result."""
 
 RAISING_BIAS = 200.0
+DENYING_BIAS = -10_000.0
 _SENTINEL_BIAS = 800.0
 """The server omits the candidates if its own sample is part of a character, so it is made to sample a sentinel."""
 _LISTING_TEMPERATURE = 16.0
@@ -45,9 +46,12 @@ class Listing(NamedTuple):
 class CandidateSampler:
     """The auditor repeats its listings. A mask of None allows every token."""
 
-    def __init__(self, tokens: Sequence[bytes], stop_token_ids: Collection[int]) -> None:
+    def __init__(
+        self, tokens: Sequence[bytes], stop_token_ids: Collection[int], control_token_ids: Collection[int] = ()
+    ) -> None:
         """A vocabulary without any of the sentinels' bytes gets its last token as the sentinel."""
         self.stop_token_ids = frozenset(stop_token_ids)
+        self.control_token_ids = frozenset(control_token_ids) - self.stop_token_ids
         self.sentinel_id = next((tokens.index(token) for token in _SENTINELS if token in tokens), len(tokens) - 1)
 
     def allows_token(self, token_id: int, settings: Settings, mask: TokenMask | None) -> bool:
@@ -116,7 +120,8 @@ class CandidateSampler:
                 "post_sampling_probs": True,
                 "temperature": _LISTING_TEMPERATURE,
                 "dynatemp_range": 0,
-                "logit_bias": [(id_, bias * factor if id_ in divided_ids else bias) for id_, bias in biases.items()],
+                "logit_bias": [(id_, bias * factor if id_ in divided_ids else bias) for id_, bias in biases.items()]
+                + settings.get("logit_bias", []),
                 "ignore_eos": False,
                 "stop": [_STOP_STRING],
             }

@@ -1,6 +1,7 @@
 """Sets every sampling option in each call, so that none of the volunteer's applies. See journal/llama-sampling.md."""
 
 import hashlib
+import math
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import Any, get_args
@@ -9,6 +10,7 @@ import msgspec
 
 from nobleflow.protocol.generation import GenerationRequest
 from nobleflow.protocol.sampling import REQUEST_SAMPLING_FIELDS, SamplerName, SamplingDefaults
+from nobleflow.protocol.worker import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN
 from nobleflow.worker.llama_client import Completion, LlamaClient, LlamaServerError, LoraAdapter
 
 RANDOM_SEED = (1 << 32) - 1
@@ -69,6 +71,19 @@ def is_seeded(request: GenerationRequest) -> bool:
 def draws_plain_tokens(request: GenerationRequest) -> bool:
     """Whether the worker itself draws tokens that no grammar constrains, so that an auditor can repeat the draw."""
     return request.is_auditable and request.grammar is None and request.temperature != 0
+
+
+def count_allowed_control_tokens(
+    request: GenerationRequest, answer_token_ids: Sequence[int], control_token_ids: frozenset[int]
+) -> float:
+    """Return how many of them the routers accept next. A worker samples none beyond that, or it would be replaced.
+
+    A grammar limits them itself, and an auditor that knows no literal prompts does not know this rule either.
+    """
+    if request.grammar is not None or not request.has_literal_prompt:
+        return math.inf
+    used_count = sum(map(control_token_ids.__contains__, answer_token_ids))
+    return EMPTY_TOKEN_ALLOWANCE + (len(answer_token_ids) + 1) // TOKENS_PER_EMPTY_TOKEN - used_count
 
 
 def get_default_options(metadata: Mapping[str, object]) -> dict[str, Any]:

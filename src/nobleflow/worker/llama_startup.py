@@ -104,7 +104,7 @@ async def create_llama_generator(
         await create_prompt_builder(client, control_token_ids),
         SlotTable(client, layout, host_memory, prefill_speed, needs_checkpoints=needs_checkpoints),
         sampler,
-        CandidateSampler(tokens, stop_token_ids),
+        CandidateSampler(tokens, stop_token_ids, control_token_ids),
         MatcherPool(tokens, {*control_token_ids, *stop_token_ids}),
         profile,
         predictor,

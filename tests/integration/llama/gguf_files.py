@@ -25,6 +25,10 @@ def build_tool_template(call_prefix, arguments_prefix, call_suffix):
     )
 
 
+HERMES_TEMPLATE = build_tool_template('<tool_call>\n{"name": "', '", "arguments": ', "}\n</tool_call>")
+MARKERS = ["<tool_call>", "</tool_call>", "[TOOL_CALLS]"]
+
+
 def get_token_id(character):
     return len(_CONTROL_TOKENS) + ord(character)
 

@@ -4,6 +4,7 @@ import math
 import tomllib
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -20,7 +21,7 @@ from nobleflow.protocol.grammars import build_grammar
 from nobleflow.protocol.sampling import SamplerOptions, SamplingDefaults
 from nobleflow.worker import llama_candidates
 from nobleflow.worker.interface import WorkerError
-from tests.integration.llama.gguf_files import END_OF_TEXT, get_token_id, write_model
+from tests.integration.llama.gguf_files import END_OF_TEXT, WIDTH, get_token_id, write_model
 from tests.integration.llama.servers import replace_probe
 from tests.support.integration.commands import run_command
 
@@ -167,3 +168,30 @@ async def test_calibrate_prints_limits_that_an_entry_accepts(
         tomllib.loads(config_file.read_text() + "audit.sample_ratio = 0.1\n" + output)["models"], list[ModelConfig]
     )
     assert entry.audit.limits == MIN_LIMITS
+
+
+async def test_answer_stays_within_the_routers_limit_of_control_tokens(start_server, llama_server_program, tmp_path):
+    output_weights = np.random.default_rng(0).normal(0, 0.1, (260, WIDTH))
+    output_weights[1, 0] = 8  # The model always prefers this control token.
+    model_file = write_model(tmp_path / "control.gguf", extra_tensors={"output": output_weights})
+    server = await start_server(model=model_file)
+    entry = await server.export_entry(tmp_path)
+    async with (
+        open_answer_writer(server.client, entry) as writer,
+        open_llama_scorer(entry, model_file, program=str(llama_server_program), thread_count=1) as scorer,
+    ):
+        for parameters in ({"temperature": 0}, {"top_k": 1}, {"repetition_penalty": 1.1}):
+            request = build_request(ignore_eos=True, allows_literal_prompt=True, **parameters)
+            answer = await writer.write_answer(CalibrationRequest(request, 40, [13]))
+            assert [offset for offset, token_id in enumerate(answer.token_ids) if token_id == 1] == [
+                *range(9),
+                15,
+                23,
+                31,
+                39,
+            ]
+            assert max(await scorer.score_answer(answer)) < MAX_ROUNDING_MARGIN
+            early_text = replace(answer, token_ids=answer.token_ids[9:10])
+            assert max(await scorer.score_answer(early_text)) > LIMITS.max_token_margin
+        answer = await writer.write_answer(CalibrationRequest(build_request(ignore_eos=True), 20, []))
+        assert answer.token_ids == [1] * 20, "an auditor of release 0.6.0 expects these"

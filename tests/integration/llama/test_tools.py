@@ -12,15 +12,13 @@ from nobleflow.protocol.worker import Hello, Refused, Stop, check_capabilities
 from nobleflow.router.runtime.vocabulary_files import read_model_vocabulary
 from nobleflow.worker import grammar_process
 from nobleflow.worker.llama_formats import detect_formats
-from tests.integration.llama.gguf_files import build_tool_template, get_token_id, write_model
+from tests.integration.llama.gguf_files import HERMES_TEMPLATE, MARKERS, build_tool_template, get_token_id, write_model
 from tests.integration.llama.servers import describe_entry, generate_answer
 from tests.support.vocabularies import get_token_bytes
 from tests.support.waiting import wait_until
 from tests.unit.worker.llama_support import wait_for_answer
 
-MARKERS = ["<tool_call>", "</tool_call>", "[TOOL_CALLS]"]
 OPENING_ID, CLOSING_ID, TRIGGER_ID = range(260, 263)
-HERMES_TEMPLATE = build_tool_template('<tool_call>\n{"name": "', '", "arguments": ', "}\n</tool_call>")
 SCHEMA = {"type": "object", "properties": {"port": {"enum": ["Brest"]}}, "required": ["port"]}
 SCHEMA["additionalProperties"] = False
 
