@@ -127,3 +127,18 @@ async def test_standby_that_lost_its_wal_is_cloned_and_its_copy_is_kept(start_cl
     await cluster.restart(standby)
     await assert_balance(cluster, 100)
     assert len(list(standby.data_directory.glob("servers/postgres.unreadable-*/global/pg_control"))) == 1
+
+
+async def test_standbys_with_a_zeroed_and_an_empty_history_file_are_cloned(start_cluster: ClusterFactory) -> None:
+    cluster, (_, *standbys) = await start_ledger(start_cluster)
+    for standby, is_zeroed in zip(standbys, (True, False), strict=True):
+        await wait_until_fully_replicated(cluster)
+        primary = await wait_for_status(cluster, cluster.ledger_nodes, "primary")
+        await fetch_value(primary, "CHECKPOINT")
+        await deposit_credits(cluster, 10 + is_zeroed)
+        psutil.Process(standby.pid).terminate()
+        await standby.wait_for_exit()
+        path = max(standby.data_directory.glob("servers/postgres/pg_wal/*.history"))
+        path.write_bytes(bytes(path.stat().st_size * is_zeroed))
+        await cluster.restart(standby)
+    await assert_balance(cluster, 121)

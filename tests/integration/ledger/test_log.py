@@ -258,19 +258,48 @@ async def test_ledger_of_an_earlier_release_is_whole_after_the_switch(database, 
 
 
 @with_log
-async def test_only_a_replay_from_the_start_is_reported(database, start_service):
+async def test_replay_is_reported_if_it_starts_from_nothing_or_is_long(database, start_service, monkeypatch):
     async def observe_replay():
         task, observations = asyncio.create_task(follower.open()), set()
         while not task.done():
             observations.add(follower.is_replaying)
             await asyncio.sleep(0)
         await task
-        return observations
+        assert not follower.is_replaying
+        return True in observations
 
+    monkeypatch.setattr(cache, "SPARE_BATCH_COUNT", 100)
+    monkeypatch.setattr(storage, "MAX_LAG_SECONDS", 1000)
+    monkeypatch.setattr(storage, "MAX_LAG_BATCHES", 5)
     service, follower = await start_log(start_service, database), start_service(database).storage
-    assert await observe_replay() == {False, True}
+    assert follower.is_replaying
+    assert await observe_replay()
     await service.commit(build_reserve())
-    assert await observe_replay() == {False}
+    assert not await observe_replay()
+    for _ in range(6):
+        await service.commit(build_reserve())
+    assert await observe_replay()
+    await service.commit(build_reserve())
+    monkeypatch.setattr(storage, "MAX_LAG_SECONDS", 0)
+    assert await observe_replay()
+
+
+@with_log
+async def test_standby_that_stays_behind_the_cache_is_replayed_from_its_start(database, start_service, monkeypatch):
+    service = await start_log(start_service, database)
+    standby = replace(await copy_database(database), has_log=True)
+    await service.commit(protocol.Deposit("alice", "unreplicated", 5))
+    follower, last_sequence = service.storage, service.storage.cache.head.sequence
+    follower.close()
+    follower.tables = standby.create_storage().tables
+    await follower.tables.open()
+    monkeypatch.setattr(storage, "MAX_LAG_SECONDS", 0)
+
+    await follower._follow_log(is_standby=True)
+    assert (follower.cache.head.sequence, follower.is_replaying) == (last_sequence, True)
+    monkeypatch.setattr(storage, "STANDBY_PAUSE_SECONDS", 0)
+    await follower._follow_log(is_standby=True)
+    assert (follower.cache.head.sequence, follower.is_replaying) == (last_sequence - 1, False)
 
 
 async def test_replay_loads_each_page_once(tmp_path, start_service, monkeypatch):

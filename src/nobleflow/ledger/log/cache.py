@@ -127,6 +127,8 @@ class PageCache:
         self.discard_count += 1
         self._rows = RowStore()
         self.head, self.tree = LogHead(), PageTree(self._damage)
+        self.has_replayed = False
+        """Whether `follow_log` has reached a database's head since."""
         self.source_head = LogHead()
         """Of the newest snapshot that the cache has read. It omits changes that the pages of that snapshot have."""
         self.pages: dict[bytes, _Page] = {}
@@ -211,6 +213,7 @@ class PageCache:
                 self.discard_pages()
                 if has_started_over:
                     raise IncompleteLogError(f"the ledger's log is incomplete after {first_sequence=}", first_sequence)
+        self.has_replayed = True
 
     def prepare_batch(self, batch: Batch) -> Steps[PreparedBatch]:
         """Complete `batch`, and return what to store. The pages that it changes must be loaded."""

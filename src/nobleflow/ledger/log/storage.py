@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
@@ -40,6 +41,9 @@ LOG_CLUSTER_VERSION = 2
 HEAD_SUBJECT = "log_head"
 """Its row in `fences` has the sequence of the last batch. The hash chain alone cannot show that its end is missing."""
 FOLLOW_INTERVAL_SECONDS = 1.0
+MAX_LAG_SECONDS, MAX_LAG_BATCHES = 1.0, 200
+"""A cache that exceeds either is not ready for a failover. A writer commits at most 50 batches a second for clients."""
+STANDBY_PAUSE_SECONDS = 3.0
 SWITCH_RETRY_SECONDS = 10.0
 SCAN_ROW_COUNT = 1000
 SCAN_PAGE_COUNT = 16
@@ -56,7 +60,11 @@ class LogStorage:
         self.retention_lock = asyncio.Lock()
         """Held while receipts are deleted, and by a scan that this would interrupt."""
         self._starts_log = starts_log
-        self._follow_discard_count: int | None = None
+        self._has_opened = False
+        self._lag_start_time: float | None = None
+        """Since when the cache has not reached the database's head."""
+        self._database_head, self._database_head_time = LogHead(), 0.0
+        """The time is that at which this service first saw it."""
         self._cache = PageCache(self.damage)
         self._lock = asyncio.Lock()
         self._import_cursors: dict[str, str] | None = None
@@ -77,8 +85,12 @@ class LogStorage:
 
     @property
     def is_replaying(self) -> bool:
-        """Whether it is filling an empty cache."""
-        return self._follow_discard_count not in (None, self._cache.discard_count)
+        """Whether a transaction would have to wait for a replay, or might because the database is unknown."""
+        if not (self._has_opened and self.tables.has_log):
+            return not self._has_opened
+        cache, start_time = self._cache, self._lag_start_time
+        is_late = start_time is not None and time.monotonic() - start_time > MAX_LAG_SECONDS
+        return is_late or not cache.has_replayed or cache.source_head.sequence - cache.head.sequence > MAX_LAG_BATCHES
 
     async def open(self) -> None:
         """On a standby it replays the log before it fails, so that a promotion finds the cache current."""
@@ -87,11 +99,13 @@ class LogStorage:
             try:
                 await self.tables.open()
             except StandbyError as standby_error:
+                self._has_opened = True
                 try:
                     await self._follow_log(is_standby=True)
                 except StorageUnavailableError as error:
                     raise StandbyError(f"{standby_error}, and its log cannot be read: {error}") from error
                 raise
+            self._has_opened = True
             await self._start_log()
             await self._follow_log()
 
@@ -269,16 +283,18 @@ class LogStorage:
 
     async def _follow_log(self, *, is_standby: bool = False) -> None:
         def follow_log() -> Steps[None]:
-            head = (yield from load_log_rows(LogKeys())).head
-            if not is_standby or head.sequence >= self._cache.head.sequence:  # A restarted standby repeats its replay.
+            head, now = (yield from load_log_rows(LogKeys())).head, time.monotonic()
+            self._lag_start_time = self._lag_start_time or now
+            if head != self._database_head:
+                self._database_head, self._database_head_time = head, now
+            # A restarted standby repeats its replay. One that stays behind the cache has other batches.
+            is_advancing = is_standby and now - self._database_head_time < STANDBY_PAUSE_SECONDS
+            if not is_advancing or head.sequence >= self._cache.head.sequence:
                 yield from self._cache.follow_log(head)
+                self._lag_start_time = None
 
         if self.tables.has_log:
-            self._follow_discard_count = self._cache.discard_count
-            try:
-                await self.tables.read_steps(follow_log())
-            finally:
-                self._follow_discard_count = None
+            await self.tables.read_steps(follow_log())
         else:
             self._cache.discard_pages()
 

@@ -81,10 +81,7 @@ def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: b
 
     An unreadable database may have lost its history files. If the clone does not supersede it, it is renamed and kept.
     """
-    if not is_directory_empty(directory) and not (
-        read_system_id(directory) == read_system_id(clone_directory)
-        and is_superseded(read_history(directory), read_history(clone_directory))
-    ):
+    if not is_directory_empty(directory) and not _is_superseded_by_clone(directory, clone_directory):
         if not is_unreadable:
             raise ReplacementError(f"directory={directory} is kept, because the clone does not continue its history")
         # After the exchange the old database has this name, which nothing removes.
@@ -95,6 +92,15 @@ def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: b
     if libc.renameat2(_AT_FDCWD, bytes(clone_directory), _AT_FDCWD, bytes(directory), _RENAME_EXCHANGE):
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
     sync_path(directory.parent)
+
+
+def _is_superseded_by_clone(directory: Path, clone_directory: Path) -> bool:
+    try:
+        history = read_history(directory)
+    except ValueError:
+        return False  # The history file is damaged.
+    has_same_id = read_system_id(directory) == read_system_id(clone_directory)
+    return has_same_id and is_superseded(history, read_history(clone_directory))
 
 
 def stage_clone(binary_directory: Path, dsn: str, staging_directory: Path) -> None:

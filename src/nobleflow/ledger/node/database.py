@@ -121,7 +121,7 @@ class LocalDatabase:
             return EmptyCopy()
         try:
             return await self._measure_database()
-        except (ServerError, ValueError) as error:
+        except (ServerError, ValueError) as error:  # The latter is for a damaged history file.
             logger.error("database is unreadable", extra={"reason": str(error)})
             if _FOREIGN_TIMELINE_MESSAGE in str(error):
                 # The WAL has passed the start of the newest timeline, so the database holds no commit of it.
@@ -147,6 +147,8 @@ class LocalDatabase:
             self._accept_single_copy()
         system_id, timeline, position = (await self._replay_and_identify()).split("|")[:3]
         history = truncate_history(read_history(self._directory), int(timeline))
+        if history[-1].number != int(timeline):
+            raise ServerError(f"the history file of {timeline=} is missing or empty")
         # A promotion would name a timeline that the database never reached as its parent.
         remove_later_timelines(self._directory, int(timeline))
         return ReadableCopy(system_id, int(timeline), parse_wal_position(position), history)
@@ -199,10 +201,17 @@ class LocalDatabase:
 
     async def read_segment_bytes(self) -> int:
         """A restored backup may have another size of WAL segments than the default."""
-        match = re.search(r"^Bytes per WAL segment: +([1-9]\d*)$", await self._read_control_data(), re.MULTILINE)
-        if not match:
-            raise ServerError(f"the pg_control of directory={self._directory} has no size of the WAL segments")
-        return int(match[1])
+        return int(await self._read_control_value("Bytes per WAL segment"))
+
+    async def read_redo_segment(self) -> str:
+        """Return the name of the first WAL segment that the next start needs, unless the database is a backup."""
+        return await self._read_control_value("Latest checkpoint's REDO WAL file")
+
+    async def _read_control_value(self, name: str) -> str:
+        control_text = await self._read_control_data()
+        if "WARNING" in control_text or not (match := re.search(rf"^{name}: +(\w+)$", control_text, re.MULTILINE)):
+            raise ServerError(f"the pg_control of directory={self._directory} is damaged")
+        return match[1]
 
     async def _read_control_data(self) -> str:
         control_text, errors = await self._launcher.run_short_tool([self._binaries / "pg_controldata", self._directory])

@@ -263,7 +263,8 @@ class Replication:
 
     async def _run_standby_step(self, role: StandbyRole) -> None:
         await role.run_step()
-        self._exchange.update_voter(needs_primary=role.needs_primary, is_reluctant=self._status.has_damaged_page)
+        is_reluctant = self._status.has_damaged_page or not self._status.is_service_ready
+        self._exchange.update_voter(needs_primary=role.needs_primary, is_reluctant=is_reluctant)
         if role.needs_restart or role.needs_clone:
             await self._leave_role()
             own, peers = self._exchange.voter, self._exchange.list_peers()

@@ -18,6 +18,8 @@ from nobleflow.ledger.node.voter_exchange import VoterExchange
 
 HANDOVER_TIMEOUT_SECONDS = 2.0
 """A primary that commits nothing has this long for a clean shutdown, after which it needs no clone."""
+MAX_REPLAY_SECONDS = 1.0
+"""A handover takes about as long."""
 MAX_PROBE_COUNT = 16
 """A standby that reaches the primary's server in this many samples in a row, and replays nothing, is cloned."""
 
@@ -47,7 +49,7 @@ class PrimaryRole:
         self._server = server
         self._sample = sample
         self._lag_detector = LagDetector()
-        self._sample_time = 0.0
+        self._sample_time = self._replay_seconds = 0.0
 
     @property
     def has_stalled(self) -> bool:
@@ -69,6 +71,7 @@ class PrimaryRole:
         if is_due:
             self._sample_time = time.monotonic()
             self._record_lag(position, standbys)
+            self._record_readiness()
         exchange.heartbeat.streaming_standbys = detector.streaming_standbys
         # Two peers that have both restarted learn the term only from a ballot of all three nodes.
         needs_primary = [peer.term for peer in exchange.list_peers()] == [None, None]
@@ -85,6 +88,17 @@ class PrimaryRole:
             self._config.single_copy_file.unlink(missing_ok=True)
         if detector.has_slow_links and (self.has_synchronous_standby or self._can_peers_elect()):
             self.handover_reason = f"its links have round trips of {own_seconds} s"
+
+    def _record_readiness(self) -> None:
+        service = self._exchange.heartbeat.status.service
+        is_replaying = service and service.is_replaying
+        self._replay_seconds = self._replay_seconds + lag_detector.SAMPLE_INTERVAL_SECONDS if is_replaying else 0.0
+        if self._replay_seconds >= MAX_REPLAY_SECONDS and any(
+            item.status.role == "synchronous_standby" and not item.voter.is_reluctant
+            for item in self._exchange.list_heartbeats()
+            if item.status.is_service_ready  # A node of release 0.6.0 is not reluctant during its replay.
+        ):
+            self.handover_reason = "its service is replaying the log, and that of a standby is ready"
 
     def _can_peers_elect(self) -> bool:
         """Whether they probably can without this term's WAL. If this node is elected again, it does not try twice."""

@@ -73,7 +73,7 @@ class ServiceProcess:
                 if silence_seconds >= _SILENCE_TIMEOUT_SECONDS:
                     self._status.has_silent_service = True
                     if self._status.service:
-                        self._status.service.is_migrating = False
+                        self._status.service.is_migrating = self._status.service.is_replaying = False
                 continue
             if not line:
                 return has_reported

@@ -55,14 +55,14 @@ class StallDetector:
         self._seconds_since_failure += SAMPLE_INTERVAL_SECONDS
         if self._seconds_since_failure >= FAILURE_RESET_SECONDS:
             self._failure_seconds, self._failure_timeout_seconds = 0.0, FAILOVER_TIMEOUT_SECONDS
-        if self._has_progress(primary) or self._idle_sample_count >= _MAX_IDLE_SAMPLE_COUNT:
+        if self._has_progress(local, primary) or self._idle_sample_count >= _MAX_IDLE_SAMPLE_COUNT:
             self._stall_seconds = 0.0
         elif has_clients:
             self._stall_seconds += SAMPLE_INTERVAL_SECONDS + (STATUS_TIMEOUT_SECONDS if primary is None else 0.0)
             if self._seconds_since_failure == 0:
                 self._failure_seconds += SAMPLE_INTERVAL_SECONDS
 
-    def _has_progress(self, primary: NodeStatus | None) -> bool:
+    def _has_progress(self, local: ServiceActivity | None, primary: NodeStatus | None) -> bool:
         if primary is None or (activity := primary.service) is None:
             return False
         previous, self._primary_activity = self._primary_activity, activity
@@ -75,4 +75,6 @@ class StallDetector:
             if not was_recovering:
                 self._timeout_seconds = FAILOVER_TIMEOUT_SECONDS
                 return True
+        if activity.is_replaying:
+            return bool(local and local.is_replaying)  # A failover to this node would not end the wait.
         return activity.is_migrating

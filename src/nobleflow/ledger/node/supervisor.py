@@ -1,6 +1,8 @@
 """Runs one ledger node: the ledger service, PostgreSQL and its replication."""
 
 import asyncio
+import contextlib
+import errno
 import logging
 import shutil
 import signal
@@ -23,10 +25,12 @@ from nobleflow.ledger.node.status import HeartbeatFeed, create_session, serve_st
 from nobleflow.ledger.node.subreaper import adopt_orphans, kill_descendants
 from nobleflow.ledger.node.version1.formation import ELECTION_VERSION
 from nobleflow.ledger.node.version1.servers import PatroniServers
+from nobleflow.ledger.node.wal_archive import free_wal_space, monitor_archive
 from nobleflow.network.version_file import load_cluster_version
 
 _MONITOR_INTERVAL_SECONDS = 0.5
 _RESTART_DELAY_SECONDS = 0.2
+_FULL_DISK_DELAY_SECONDS = 2.0
 _MIN_FREE_BYTES = 16 * 2**20  # One WAL segment.
 _MIN_FREE_BYTES_TO_JOIN = 192 * 2**20  # The margin keeps a node from leaving again at once.
 
@@ -58,6 +62,11 @@ async def run_node(config: NodeConfig) -> None:
                 _, unexpected = errors.split(ServerError)
                 logger.warning("restarting the servers", extra={"reason": _describe_error(errors)}, exc_info=unexpected)
                 await asyncio.sleep(_RESTART_DELAY_SECONDS)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                logger.error("the disk has no space for the node's certificates", extra={"reason": str(error)})
+                await asyncio.sleep(_FULL_DISK_DELAY_SECONDS)
             finally:
                 kill_descendants()  # A subreaper that was killed leaves PostgreSQL running.
 
@@ -84,7 +93,6 @@ class Attempt:
         write_access_rules(config, self._tls)
         self._service = ServiceProcess(config, self._tls, self._status)
         self._database = LocalDatabase(config, self._tls, launcher)
-        self._database.reset_volatile_files()
         prepare_server_directory(config.server_directory)
 
     async def run(self, stop_requested: asyncio.Event) -> None:
@@ -106,6 +114,7 @@ class Attempt:
                 group.create_task(self._service.run()),
                 group.create_task(self._run_servers(session, feed)),
                 group.create_task(self._monitor_local_faults()),
+                group.create_task(monitor_archive(self._config, self._status)),
             ]
             await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
             logger.info("stopping the servers", extra={"reason": "signal" if stop_requested.is_set() else "rotation"})
@@ -120,12 +129,23 @@ class Attempt:
             return f"data_dir={self._config.data_directory} has {free_bytes=}, less than {min_free_bytes}"
         return None if self._service.is_startable else "the ledger service is not listening"
 
+    def _has_low_disk_space(self) -> bool:
+        return shutil.disk_usage(self._config.server_directory).free < _MIN_FREE_BYTES_TO_JOIN
+
     async def _run_servers(self, session: aiohttp.ClientSession, feed: HeartbeatFeed) -> None:
-        while reason := self._find_local_fault(_MIN_FREE_BYTES_TO_JOIN):
-            self._status.waiting_reason = reason
-            await asyncio.sleep(0.05)
+        """Nothing writes to the database's directory until the disk has space."""
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(
+                free_wal_space(self._config, self._launcher, self._database, self._has_low_disk_space)
+            )
+            while reason := self._find_local_fault(_MIN_FREE_BYTES_TO_JOIN):
+                self._status.waiting_reason = reason
+                await asyncio.sleep(0.05)
+            task.cancel()
         has_own_commits = False
         if self._status.cluster_version < ELECTION_VERSION:
+            with contextlib.suppress(ValueError):  # The measurement reports a damaged history file.
+                self._database.reset_volatile_files()
             self._servers = PatroniServers(self._config, self._tls, self._status, self._launcher, session)
             has_own_commits = await self._servers.run_until_upgrade()
         self._status.has_left_patroni = True
@@ -136,5 +156,6 @@ class Attempt:
 
     async def _monitor_local_faults(self) -> None:
         while not (self._servers and (fault := self._find_local_fault(_MIN_FREE_BYTES))):
+            self._status.has_low_disk_space = self._has_low_disk_space()
             await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
         raise ServerError(fault)

@@ -37,6 +37,7 @@ from nobleflow.ledger.storage.postgres_commit_log import (
 )
 from nobleflow.ledger.storage.postgres_connections import (
     commit_statement,
+    enable_keepalive,
     execute_transaction,
     open_transaction,
     translate_errors,
@@ -174,6 +175,7 @@ class PostgresStorage:
                 max_size=MAX_SCAN_CONNECTIONS,
                 timeout=CONNECT_TIMEOUT_SECONDS,
                 server_settings=_SCAN_SETTINGS,
+                init=enable_keepalive,
             )
 
     async def run_transaction(
@@ -292,6 +294,7 @@ class PostgresStorage:
                 self._dsn, timeout=CONNECT_TIMEOUT_SECONDS, server_settings=_SCAN_SETTINGS
             )
             try:
+                await enable_keepalive(connection)
                 yield connection
             finally:
                 connection.terminate()
@@ -306,7 +309,7 @@ class PostgresStorage:
 
 async def _connect_writer(dsn: str) -> asyncpg.Connection:
     try:
-        return await asyncpg.connect(dsn, server_settings=_WRITER_SETTINGS)
+        connection = await asyncpg.connect(dsn, server_settings=_WRITER_SETTINGS)
     except asyncpg.ClientConfigurationError as error:
         raise ConfigError(f"invalid dsn: {error}") from error
     except OSError:
@@ -314,6 +317,8 @@ async def _connect_writer(dsn: str) -> asyncpg.Connection:
     except ValueError:
         # The parser's message quotes the part that it misread, which is usually in the password.
         raise ConfigError("invalid dsn: percent-encode the characters /?#@[] in its user and password") from None
+    await enable_keepalive(connection)
+    return connection
 
 
 def _verify_load(arrays: asyncpg.Record) -> None:

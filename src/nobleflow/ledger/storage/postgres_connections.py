@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import socket
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
@@ -9,13 +10,22 @@ import asyncpg
 
 from nobleflow.ledger.storage.interface import ConstraintError, DamageError, Query, StorageUnavailableError
 from nobleflow.ledger.storage.postgres_mirror import MISMATCH_SQLSTATE
+from nobleflow.network.link import set_tcp_timeout
 
+TCP_TIMEOUT_SECONDS = 10
 DAMAGE_ERRORS = (asyncpg.InternalServerError, asyncpg.PostgresIOError)
 """Class XX has wrong checksums and damaged indexes. 58030 is the read error of a disk or a checksumming file system."""
 LOCK_SCHEMA = f"SELECT pg_advisory_xact_lock({int.from_bytes(b'nobleflo')}); LOCK pg_namespace IN ACCESS SHARE MODE"
 """Held while the schema changes. Only a table's lock makes the session discard what it has cached of the catalogs."""
 
 _RELATION_IN_MESSAGE = re.compile(r'base/\d+/(\d+)|"(\w+)"|(pg_toast_\d+)')
+
+
+async def enable_keepalive(connection: asyncpg.Connection) -> None:
+    """Without it, a statement that has no timeout would wait for ever for a machine that has failed without a reset."""
+    server_socket = connection._transport.get_extra_info("socket")  # asyncpg has no parameter for it.
+    if server_socket.family != socket.AF_UNIX:
+        set_tcp_timeout(server_socket, TCP_TIMEOUT_SECONDS)
 
 
 @asynccontextmanager

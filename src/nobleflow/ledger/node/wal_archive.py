@@ -1,0 +1,72 @@
+"""Notices a WAL archive that accepts no files, and frees the disk that they have filled once it does again."""
+
+import asyncio
+import logging
+import re
+import shlex
+from collections.abc import Callable
+from pathlib import Path
+
+from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.database import LocalDatabase
+from nobleflow.ledger.node.launcher import Launcher, ServerError
+from nobleflow.ledger.node.recovery import NodeStatus
+
+CHECK_INTERVAL_SECONDS = 1.0
+STALL_TIMEOUT_SECONDS = 10.0
+"""PostgreSQL tries a file three times within 2 s, and then waits for up to a minute."""
+
+logger = logging.getLogger(__name__)
+
+
+def has_archive(config: NodeConfig) -> bool:
+    return config.postgres_parameters.get("archive_mode") == "always"
+
+
+async def monitor_archive(config: NodeConfig, status: NodeStatus) -> None:
+    """Run until cancelled. Unlike PostgreSQL's count of failures, the waiting files also show a command that hangs."""
+    oldest_markers: list[Path] = []
+    stall_seconds = 0.0
+    while has_archive(config):
+        markers = (await asyncio.to_thread(sorted, config.postgres_directory.glob("pg_wal/archive_status/*.ready")))[:1]
+        stall_seconds = stall_seconds + CHECK_INTERVAL_SECONDS if markers and markers == oldest_markers else 0.0
+        oldest_markers, status.has_stalled_archive = markers, stall_seconds >= STALL_TIMEOUT_SECONDS
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+async def free_wal_space(
+    config: NodeConfig, launcher: Launcher, database: LocalDatabase, needs_space: Callable[[], bool]
+) -> None:
+    """Archive and remove the oldest segments while `needs_space`, until cancelled. The server must be stopped.
+
+    A server could not do it: it may not start on a full disk, and a standby removes WAL only after a new checkpoint.
+    """
+    directory, logged_reason = config.postgres_directory, None
+    while has_archive(config):
+        try:
+            # A backup's replay starts before the checkpoint in its pg_control.
+            if needs_space() and not database.find_refusal_reason() and not (directory / "backup_label").exists():
+                first_name = await database.read_redo_segment()
+                paths = sorted(directory.glob("pg_wal/" + "?" * 24), key=lambda path: path.name[8:])
+                for path in paths:
+                    if path.name[8:] < first_name[8:] and needs_space():  # The first 8 characters are the timeline.
+                        await _archive_and_remove(config, launcher, path)
+        except (ServerError, OSError) as error:
+            if (reason := type(error).__name__) != logged_reason:
+                logged_reason = reason
+                logger.warning("the WAL cannot be archived and removed", extra={"reason": str(error)})
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+async def _archive_and_remove(config: NodeConfig, launcher: Launcher, path: Path) -> None:
+    """A segment without the mark `done` may lack `ready` too, because the disk was full."""
+    marker_prefix = path.parent / "archive_status" / path.name
+    if not marker_prefix.with_suffix(".done").exists():
+        if not (template := config.postgres_parameters.get("archive_command")):
+            raise ServerError(f"segment={path.name} is not archived, and postgres_parameter has no archive_command")
+        values = {"%p": f"pg_wal/{path.name}", "%f": path.name, "%%": "%"}
+        command = re.sub("%[pf%]", lambda match: values[match[0]], template)
+        await launcher.run_tool(["sh", "-c", f"cd {shlex.quote(str(config.postgres_directory))} || exit\n{command}"])
+    path.unlink()
+    for suffix in (".ready", ".done"):
+        marker_prefix.with_suffix(suffix).unlink(missing_ok=True)
