@@ -92,7 +92,7 @@ async def write_record(connection: asyncpg.Connection, end_offset: int) -> int:
 
 
 async def end_primary(cluster: LocalCluster, primary: LedgerNode, standbys: list[LedgerNode], wal_end: str) -> None:
-    """The last checkpoint is late in the last segment. Without a commit, the WAL writer flushes only whole pages."""
+    """The last checkpoint is late in the last segment. In a transaction, the WAL writer flushes only whole pages."""
     async with contextlib.AsyncExitStack() as stack:
         writer, *readers = [await stack.enter_async_context(connect_server(node)) for node in (primary, *standbys)]
 
@@ -111,6 +111,7 @@ async def end_primary(cluster: LocalCluster, primary: LedgerNode, standbys: list
                 primary.send_signal(signal.SIGTERM)
                 return
             signal_processes(services, signal.SIGSTOP)
+            await writer.execute("BEGIN")
             position = await write_record(writer, 0 if wal_end == "segment_boundary" else -100 * PAGE_BYTES)
             if await wait_for_standbys("pg_last_wal_receive_lsn", position) == {position}:
                 primary.pause()
@@ -118,6 +119,7 @@ async def end_primary(cluster: LocalCluster, primary: LedgerNode, standbys: list
                     await cluster.kill([primary])
                     return
                 primary.resume()
+            await writer.execute("ROLLBACK")
             signal_processes(services, signal.SIGCONT)  # A background process has flushed the rest of the record.
 
 

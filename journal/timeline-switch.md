@@ -40,5 +40,6 @@ A WAL that ends in that page without an incomplete record causes a needless rest
 
 ## The sweep
 
-`benchmarks/ledger_timeline_sweep.py` ends the primary cleanly, inside a record, or inside a record at a segment's boundary. The last two are exact: without a commit, the WAL writer flushes only whole pages of a record.
+`benchmarks/ledger_timeline_sweep.py` ends the primary cleanly, inside a record, or inside a record at a segment's boundary. The last two are exact: during a transaction, the WAL writer flushes only whole pages of a record.
+The first version omitted the transaction. The statement's end then flushed the rest 10 ms later, and on a busy machine the harness repeated that race for up to 45 s.
 It then kills or stops the promoted node, the follower, both, or the returning primary at each step, and checks the deposits, the audit and the logs.

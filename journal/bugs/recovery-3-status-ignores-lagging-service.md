@@ -14,6 +14,6 @@ A cache that is ahead of its standby, as that of a cloned former primary can be,
 
 **Test.** `test_replay_is_reported_if_it_starts_from_nothing_or_is_long`, `test_standby_that_stays_behind_the_cache_is_replayed_from_its_start` and `test_standby_is_reluctant_while_its_service_replays`.
 
-**Cost.** `ledger status` exits with 4 for longer after a node's return.
+**Cost.** `ledger status` exits with 4 for longer after a node's return, and while a standby's copy of the log is damaged.
 
 **What remains.** An idle standby's service looks at its database once a second, so the status can be that much out of date.

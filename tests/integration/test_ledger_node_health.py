@@ -97,6 +97,11 @@ async def test_promoted_node_with_a_zeroed_page_answers_correctly_and_stays_mark
         await cluster.kill([standby])
         (standby.data_directory / "servers/postgres" / path).write_bytes(bytes(8192))
         await cluster.restart(standby)
+        await wait_for_status(cluster, [standby], "synchronous_standby")
+    if table == "batches":  # The services cannot replay the log before a promotion has repaired it.
+        statuses = await fetch_node_statuses(cluster)
+        assert not any(statuses[standby.node_id].is_service_ready for standby in standbys)
+    else:
         await wait_until_fully_replicated(cluster)
     await cluster.kill([primary])
     successor = await wait_for_status(cluster, standbys, "primary")

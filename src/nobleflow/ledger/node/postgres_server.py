@@ -34,7 +34,7 @@ from nobleflow.ledger.node.server_config import (
     build_postgres_parameters,
     write_postgres_configuration,
 )
-from nobleflow.ledger.node.wal_segments import create_first_segment, may_skip_first_segment
+from nobleflow.ledger.node.wal_segments import create_first_segment, get_segment_path, may_skip_first_segment
 
 _POLL_INTERVAL_SECONDS = 0.003
 _MAX_POLL_INTERVAL_SECONDS = 0.2
@@ -228,8 +228,11 @@ class PostgresServer:
         """The rest is usually part of a record. But the server can also wait once before it reads the last WAL."""
         timeline = max(item.number for item in read_history(self._directory) if item.start_position <= start_position)
         options = [f"--start={format_wal_position(start_position)}", f"--end={format_wal_position(end_position)}"]
-        options += [f"--path={self._directory / 'pg_wal'}", f"--timeline={timeline}", "--limit=1"]
-        output, _ = await self._launcher.run_short_tool([find_postgres_directory() / "pg_waldump", *options])
+        # Without file names, pg_waldump takes the segment size from any file, and fails on a preallocated one.
+        positions = start_position, end_position - 1
+        paths = [get_segment_path(self._directory, timeline, position, self._segment_bytes) for position in positions]
+        command: Command = [find_postgres_directory() / "pg_waldump", *options, "--limit=1", *paths]
+        output, _ = await self._launcher.run_short_tool(command)
         return bool(output)
 
     def _write_configuration(self, **role_parameters: str) -> None:

@@ -28,7 +28,7 @@ def may_skip_first_segment(directory: Path, segment_bytes: int, copy: ReadableCo
     history, wal_position = copy.history, copy.wal_position
     if primary_history == history or wal_position != primary_history[len(history)].start_position:
         return False
-    path = _get_segment_path(directory, history[-1].number, wal_position, segment_bytes)
+    path = get_segment_path(directory, history[-1].number, wal_position, segment_bytes)
     if not path.exists():
         return False
     with path.open("rb") as file:
@@ -41,7 +41,7 @@ def create_first_segment(directory: Path, segment_bytes: int, history: History) 
     """Add the last timeline of `history` as a promotion does. The local WAL must end at its fork."""
     *_, parent, child = history
     parent_path, path = (
-        _get_segment_path(directory, item.number, child.start_position, segment_bytes) for item in (parent, child)
+        get_segment_path(directory, item.number, child.start_position, segment_bytes) for item in (parent, child)
     )
     content = parent_path.read_bytes()[: child.start_position % segment_bytes]
     create_server_file(path)
@@ -53,7 +53,7 @@ def complete_first_segment(directory: Path, segment_bytes: int) -> None:
     """Fill in what an interrupted receiver has left as zeros. The server prefers this file to the parent's."""
     for parent, child in reversed(list(itertools.pairwise(read_history(directory)))):
         parent_path, path = (
-            _get_segment_path(directory, item.number, child.start_position, segment_bytes) for item in (parent, child)
+            get_segment_path(directory, item.number, child.start_position, segment_bytes) for item in (parent, child)
         )
         if not path.exists():
             continue
@@ -69,6 +69,6 @@ def complete_first_segment(directory: Path, segment_bytes: int) -> None:
         return  # The server has replayed the earlier timelines before it created this file.
 
 
-def _get_segment_path(directory: Path, timeline_number: int, position: int, segment_bytes: int) -> Path:
+def get_segment_path(directory: Path, timeline_number: int, position: int, segment_bytes: int) -> Path:
     high, low = divmod(position, 1 << 32)
     return directory / f"pg_wal/{timeline_number:08X}{high:08X}{low // segment_bytes:08X}"
