@@ -103,6 +103,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Start gate](ledger-failover-start-gate.md) | Ledger nodes with old or empty disks |
 | [Node processes](ledger-failover-processes.md) | PostgreSQL, Patroni and etcd as one process group with one secret |
 | [Election](ledger-failover-election.md) | One quorum rule instead of Patroni and etcd, and the upgrade to it |
+| [Timeline switch](timeline-switch.md) | Two states in which PostgreSQL's segments broke the election's model, and the sweep on real nodes |
+| [The audit's replay](audit-of-the-replay.md) | Comparing the memory with the stored log, and which earlier losses leave a record |
 
 | Clients and workers | |
 |---|---|
