@@ -1,0 +1,41 @@
+# saturation-3: after a crash among busy routers, resumes get no response for 10 to 23 s
+
+Status: open
+
+Found by an independent test of release 0.6.0 (run by a model).
+
+## How it showed
+
+One of three routers was killed at half speed and a load density of 0.85. Each resume should get a response within about
+4 s, and new requests should be refused instead. In 2 of 2 runs, streams stalled for 10 s at p50 and 22 to 23 s at p99,
+with 728 to 1,031 `silence` violations. A resume was reset or timed out up to seven times in a row, while new streams
+were accepted. Almost no stream was accepted for 15 s, and refusals lasted for 40 s. Without the crash, the p99 was 0.3
+s. At a density of 0.75 it was 19 s.
+
+It also showed with five routers at 0.75 (p99 13 s), and after a pause of 5 s beside one slow and one stuttering router
+(12 s). The load generator was late in both. If new requests pause for 8 s, the p99 is still 8.4 s.
+
+The same queue answers no 429 when requests are the load. With answers of four tokens at three times the capacity for 15
+s, 27,871 requests made 152,000 retries and got 69 refusals, and the backlog lasted 40 s longer. `LoadShedder` limits
+only open streams.
+
+## Cause
+
+The time passes before the request is read, not in the takeover (`benchmarks.time_budget`: 9.0 of 13.1 s in further
+attempts). In `connections/table.py` and `read_queue.py`, resumes, their hedges and new requests share one queue of
+handshakes with a fraction of the CPU (`BatchBudget`), and `MAX_QUEUED_SECONDS` resets them after 4 s. A long queue
+makes each client hedge, which doubles it. Of 1,439 attempts sent 2 to 5 s after the crash, none got a response,
+although reading took a quarter of the CPU. By reading, the oldest connections are served just before their clients give
+up, and that work counts as a flood, which disables the newest-first order and `BACKLOG_FACTOR`.
+
+## Proposed fix
+
+Bound the queue's length and reset the excess at once. Serve the newest first as soon as the wait exceeds the clients'
+hedge delay. Let a resume be recognized or made cheap before the handshake, as by TLS resumption or a port of its own.
+No fix has been tried.
+
+## Test
+
+Expected to fail, in `tests/known_issues/test_saturation_issues.py`:
+`test_saturation_3_backlog_serves_a_connection_before_its_client_hedges`. It passes if the arrivals do not exceed the
+service rate. It shows only the queue's order. The stall itself needs real processes at saturation.
