@@ -1,11 +1,13 @@
 """Empties a process in steps that are far enough apart for no stream to wait for two of them in a row."""
 
 from itertools import islice
+from math import ceil
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.reachability import Reachability
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.timeouts import MAX_WAIT_STEP_SECONDS
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.readers.reader import Reader
 from nobleflow.streams.readers.registry import ReaderRegistry
@@ -20,6 +22,8 @@ _TRANSFER_DEADLINE_SECONDS = 15.0
 _MOVE_AFTER_SECONDS = 1.0
 _MOVES_PER_TICK = 5
 """Of workers, and of readers. The other routers have their own load, and a reader costs them a handshake."""
+_MAX_MOVE_SECONDS = 12.0
+"""More are moved in each tick if the moves would otherwise take longer."""
 _READER_MOVE_SECONDS = 1.5
 """How long a reader is served after the request to move. A client that ignores the request is then sent away."""
 _FAILURE_DETECTION_SECONDS = 1.5
@@ -54,6 +58,7 @@ class Drain:
         self._early_readers: set[Reader] = set()
         """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
+        self._early_worker_count = 0
         self._overlapping_ids: set[ProcessId] = set()
         """The peers that were alive and draining during this drain, and have not restarted since."""
 
@@ -86,7 +91,9 @@ class Drain:
         if self._must_defer_resignation():
             self._resignation_deferred_until = now + _SETTLING_SECONDS
         self._is_resignation_deferred = now < self._resignation_deferred_until
-        self._elapsed_seconds = elapsed_seconds = now - self._started_at
+        elapsed_seconds = now - self._started_at
+        move_share = min(elapsed_seconds - self._elapsed_seconds, MAX_WAIT_STEP_SECONDS) / _MAX_MOVE_SECONDS
+        self._elapsed_seconds = elapsed_seconds
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
             is_urgent = not self._can_peer_open_segment() or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
@@ -95,9 +102,10 @@ class Drain:
                 if is_urgent or len(segment.streams) <= _MAX_TRANSFERRED_STREAMS:
                     self._table.journal.transfer_leadership(segment.segment_id, draining_ids)
         if elapsed_seconds > _MOVE_AFTER_SECONDS:
-            self._registry.move_workers(_MOVES_PER_TICK, now)
-            self._move_readers(now)
+            self._registry.move_workers(max(_MOVES_PER_TICK, ceil(move_share * self._early_worker_count)), now)
+            self._move_readers(max(_MOVES_PER_TICK, ceil(move_share * len(self._early_readers))), now)
         else:
+            self._early_worker_count = len(self._registry.sessions)
             self._early_readers = set(self._list_resumable_readers())
 
     def _can_peer_open_segment(self) -> bool:
@@ -159,11 +167,11 @@ class Drain:
     def _list_resumable_readers(self) -> list[Reader]:
         return [reader for reader in self._reader_registry.readers.values() if reader.sink.is_resumable]
 
-    def _move_readers(self, now: float) -> None:
+    def _move_readers(self, max_count: int, now: float) -> None:
         times = self._redirect_times
         for reader in self._list_resumable_readers():
             if not (reader.is_started and reader in self._early_readers) or now > times.get(reader, now):
                 reader.redirect_client("this router is draining; resume on another")
-        for reader in islice((item for item in self._list_resumable_readers() if item not in times), _MOVES_PER_TICK):
+        for reader in islice((item for item in self._list_resumable_readers() if item not in times), max_count):
             times[reader] = now + _READER_MOVE_SECONDS
             self._reader_registry.request_move(reader)
