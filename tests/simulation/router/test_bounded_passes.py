@@ -4,14 +4,17 @@ from collections import Counter
 
 import pytest
 
+from nobleflow.protocol.worker import Prepare
 from nobleflow.router.core.config import CoreConfig
 from nobleflow.router.core.pass_budget import PASS_BUDGET_SECONDS
 from nobleflow.scheduling.handoff import Handoff
 from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.streams.leader.stream_leader import StreamLeader
+from nobleflow.streams.readers.registry import ReaderRegistry
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import Machine
 from tests.simulation.cluster.routers import RouterProcess
+from tests.support.simulation.worker_scenarios import intercept_frames
 
 STREAM_COUNT = 48
 STEP_SECONDS = 0.002
@@ -118,3 +121,32 @@ def test_searches_beyond_the_budget_continue_in_later_passes(monkeypatch):
 
     assert counts.total() >= STREAM_COUNT
     assert max(counts.values()) <= PASS_BUDGET_SECONDS / STEP_SECONDS + 1
+
+
+def test_worker_that_refuses_every_job_is_asked_ever_less_often():
+    cluster = SimulatedCluster().start()
+    worker, prepares = cluster.add_worker(router=cluster.routers[0]), []
+    cluster.advance_time(1.5)
+    intercept_frames(worker, Prepare, lambda frame: (prepares.append(frame), worker.agent._prepare_job(frame)))
+    worker.agent._link.is_superseded = True
+
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+    cluster.advance_time(7)
+    worker.agent._link.is_superseded = False
+
+    assert 4 <= len(prepares) <= 6
+    cluster.run_until(lambda: client.is_finished)
+    assert client.end == ("stop", 5)
+
+
+def test_drain_moves_more_in_each_tick_if_it_would_otherwise_take_too_long(monkeypatch):
+    monkeypatch.setattr("nobleflow.router.core.drain._MOVES_PER_TICK", 1)
+    monkeypatch.setattr("nobleflow.router.core.drain._MAX_MOVE_SECONDS", 0.2)
+    cluster, _ = start_streams()
+    counts = count_calls(monkeypatch, cluster, ReaderRegistry, "request_move")
+
+    cluster.routers[0].processes[0].core.start_drain()
+    cluster.advance_time(1.3)
+
+    assert counts.total() == STREAM_COUNT
+    assert max(counts.values()) < STREAM_COUNT / 3

@@ -49,6 +49,8 @@ from nobleflow.scheduling.workers.prompt_permits import ReleasePermit, ReportPre
 from nobleflow.scheduling.workers.worker_state import WorkerState
 
 _REFUSAL_BACKOFF_SECONDS = 0.2
+_MAX_REFUSAL_BACKOFF_SECONDS = 1.6
+"""The backoff doubles until the worker accepts a job. One that awaits a new connection's `Welcome` refuses all."""
 _MAX_COPY_SECONDS = 2.0
 """A longer claim would extend the job's deadlines."""
 _TLS_RECORD_BYTES = 16 << 10
@@ -88,6 +90,7 @@ class WorkerSession:
         self.outlasts_refusals = hello.outlasts_refusals
         self._answers_stopped_jobs = hello.answers_stopped_jobs
         self._deferred_frames: list[RouterFrame] = []
+        self._refusal_backoff_seconds = _REFUSAL_BACKOFF_SECONDS
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
@@ -154,6 +157,7 @@ class WorkerSession:
             job.is_refused_by_registry = True
             self.receive_refused(Refused(accepted.receipt, "invalid_prompt", accepted.prompt_token_count), now)
             return
+        self._refusal_backoff_seconds = _REFUSAL_BACKOFF_SECONDS
         self.detector.expect_first_step(now)
         self._context.ingress.bind_job(job.row, accepted.handle)
         job.is_accepted = True
@@ -196,7 +200,8 @@ class WorkerSession:
             # The request may be at fault, so the worker stays available for other streams.
             job.prompt_token_count = refused.prompt_token_count
         else:
-            self.suspend_offers(now + _REFUSAL_BACKOFF_SECONDS)
+            self.suspend_offers(now + self._refusal_backoff_seconds)
+            self._refusal_backoff_seconds = min(2 * self._refusal_backoff_seconds, _MAX_REFUSAL_BACKOFF_SECONDS)
         self.jobs.send_report(job, now, "lost", "harmful" if is_harmful else refused.reason)
         self.jobs.remove_job(job)
         # The refusal may answer an earlier Prepare for this receipt, while the worker accepts the latest one.
