@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** That extension ends when the search has counted 30 s. Stalls and late peers already slow the count, so by then each worker had several whole timeouts.
 
-**Test.** `test_search_of_a_router_that_is_always_late_ends`, in `tests/simulation/scheduling/test_postponed_deadlines.py`.
+**Test.** `test_search_of_a_router_that_is_always_late_ends`, in `tests/simulation/scheduling/test_slow_routers.py`.
 
 **What remains.** Such a router still quarantines nobody for a timeout. It cannot tell its own share of a round trip over several hops, and false quarantines
 took capacity from starved routers when they needed it most.

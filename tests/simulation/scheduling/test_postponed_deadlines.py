@@ -7,9 +7,7 @@ from nobleflow.protocol.worker import Move
 from nobleflow.router.core.config import CoreConfig
 from nobleflow.scheduling.slots.allocator import UNREAD_JOB_TIMEOUT_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.scheduling.test_slow_routers import ITERATION_SECONDS, LEADER_INDEX, start_handoff
-from tests.simulation.scheduling.test_stream_progress import fake_steps, prefill_slowly
-from tests.support.simulation.worker_scenarios import pause_routers, start_stream
+from tests.support.simulation.worker_scenarios import fake_steps, pause_routers, prefill_slowly, start_stream
 
 STALL_SECONDS = 0.6
 
@@ -138,15 +136,6 @@ def test_wait_for_a_verdict_replaces_no_worker(has_exit):
 
     cluster.run_until(lambda: client.is_finished)
     assert (client.end.reason, list_causes(cluster, client)) == ("stop", ["first"])
-
-
-def test_search_of_a_router_that_is_always_late_ends():
-    cluster, client, _ = start_handoff(LEADER_INDEX, ignores_jobs=True)
-    cluster.slow_down_router(cluster.routers[LEADER_INDEX], ITERATION_SECONDS, 100)
-
-    cluster.run_until(lambda: client.is_finished, 35)
-
-    assert client.end.reason == "no_replacement"
 
 
 def test_prefill_chunk_of_a_stopped_job_does_not_count_as_slow_decoding():

@@ -88,3 +88,12 @@ def test_slow_router_without_any_candidate_interrupts_within_15_seconds():
     cluster.run_until(lambda: client.is_finished, 15)
 
     assert client.end.reason == "no_replacement"
+
+
+def test_search_of_a_router_that_is_always_late_ends():
+    cluster, client, _ = start_handoff(LEADER_INDEX, ignores_jobs=True)
+    cluster.slow_down_router(cluster.routers[LEADER_INDEX], ITERATION_SECONDS, 100)
+
+    cluster.run_until(lambda: client.is_finished, 35)
+
+    assert client.end.reason == "no_replacement"

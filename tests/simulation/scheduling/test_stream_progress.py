@@ -2,9 +2,15 @@
 
 import pytest
 
-from nobleflow.protocol.worker import Accepted, Assign, Extend, Move, Prepare, Refused
+from nobleflow.protocol.worker import Assign, Extend, Move, Prepare, Refused
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.support.simulation.worker_scenarios import ATTRACTIVE_PROFILE, fail_jobs, intercept_frames
+from tests.support.simulation.worker_scenarios import (
+    ATTRACTIVE_PROFILE,
+    fail_jobs,
+    fake_steps,
+    intercept_frames,
+    prefill_slowly,
+)
 
 ANSWER_LENGTH = 20
 
@@ -45,30 +51,6 @@ def withhold_tokens_and_reconnect(worker):
 
     withhold_tokens(worker)
     repeat_reconnection()
-
-
-def prefill_slowly(worker):
-    """Overstate the prompt, and report one more prefilled token every second."""
-
-    def advance_prefills():
-        for job in worker.agent.jobs.values():
-            job.prefill_position += 1
-        worker.machine.call_later(1, advance_prefills)
-
-    def accept_job(job):
-        job.is_accepted = True
-        worker.agent._link.send(Accepted(job.receipt, job.handle, 4000))
-
-    worker.generator.prepare_job = accept_job
-    worker.generator.update_job = worker.generator.remove_job = lambda _: None
-    advance_prefills()
-
-
-def fake_steps(worker):
-    """Look busy and punctual, so that the failure detector does not notice the fault."""
-    worker.generator.step_count += 2
-    worker.agent._reporter.send_report()
-    worker.machine.call_later(0.08, lambda: fake_steps(worker))
 
 
 def create_cluster(faulty_worker_count, inject_fault, **options):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL
-from nobleflow.protocol.worker import Claim, ClaimResult, Prepare, Refused
+from nobleflow.protocol.worker import Accepted, Claim, ClaimResult, Prepare, Refused
 from tests.simulation.cluster.attrition import drain_router
 from tests.simulation.cluster.behaviors import Trait
 from tests.simulation.cluster.cluster import SimulatedCluster
@@ -141,3 +141,27 @@ def count_prompts(cluster, request_count, interval_seconds, **fields):
         cluster.open_stream(**fields)
         cluster.advance_time(interval_seconds)
     return Counter({worker: len(worker.list_jobs()) for worker in cluster.workers})
+
+
+def prefill_slowly(worker):
+    """Overstate the prompt, and report one more prefilled token every second."""
+
+    def advance_prefills():
+        for job in worker.agent.jobs.values():
+            job.prefill_position += 1
+        worker.machine.call_later(1, advance_prefills)
+
+    def accept_job(job):
+        job.is_accepted = True
+        worker.agent._link.send(Accepted(job.receipt, job.handle, 4000))
+
+    worker.generator.prepare_job = accept_job
+    worker.generator.update_job = worker.generator.remove_job = lambda _: None
+    advance_prefills()
+
+
+def fake_steps(worker):
+    """Look busy and punctual, so that the failure detector does not notice the fault."""
+    worker.generator.step_count += 2
+    worker.agent._reporter.send_report()
+    worker.machine.call_later(0.08, lambda: fake_steps(worker))

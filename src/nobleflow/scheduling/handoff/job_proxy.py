@@ -278,6 +278,9 @@ class JobProxy:
     def mark_failure_recorded(self) -> None:
         self.is_failure_recorded = True
 
+    def continue_condition(self, inherited_seconds: float) -> None:
+        self.inherited_seconds = inherited_seconds
+
     def set_condition(self, condition: Condition, now: float) -> None:
         self._revoke_grant()
         if condition == "detached":

@@ -118,7 +118,7 @@ class Handoff:
             self._primary = JobProxy(
                 context.outbox, context.pauses, stream, stream.assignments[-1].worker_id, None, now
             )
-            self._primary.inherited_seconds = context.detachments.pop_seconds(stream, now)
+            self._primary.continue_condition(context.detachments.pop_seconds(stream, now))
         self._replaced: JobProxy | None = None
         """The previous primary, until its replacement commits. If that never happens, the next leader needs it."""
         self._is_committing = self._has_full_context_claim = False
@@ -147,7 +147,7 @@ class Handoff:
     def set_needs_tokens(self, needs_tokens: bool, now: float, *, expects_reader: bool = False) -> None:
         """A reader's absence stops the timeouts. If it restarted them, one that reconnects often would wait forever."""
         self._update_wait(now)
-        self._wait.is_needed = needs_tokens
+        self._wait.set_needed(needs_tokens)
         if needs_tokens:
             extension_seconds = min(now - self._paused_at, _MAX_TIMEOUT_EXTENSION_SECONDS)
             if self._wait.seconds < _PROGRESS_TIMEOUT_SECONDS:

@@ -20,9 +20,12 @@ class TokenWait:
         self._last_token_at = stream.last_token_at
         self._updated_at = pauses.convert_to_running_time(now)
         self.is_needed = False
-        """Whether the stream takes tokens. Call `update` before changing it."""
         self.seconds, self.started_at = 0.0, -inf
         """As of the last `update`. The start is postponed by the time that did not count."""
+
+    def set_needed(self, is_needed: bool) -> None:
+        """Set whether the stream takes tokens. Call `update` first."""
+        self.is_needed = is_needed
 
     def update(self, now: float) -> float:
         """Return how much running time since the previous call did not count."""
