@@ -1,6 +1,6 @@
 # responses-1: the wait for the revocations is added to a response's 4 s
 
-Status: open
+Status: fixed
 
 **Found by** the [independent check](../independent-check.md#applications-prices-and-an-upgrade-for-release-060), with seed 2.
 
@@ -10,8 +10,6 @@ with the message "the request was not accepted in 4.0 s". Both had arrived about
 **Cause.** `wait_for_revocations` holds a request for up to 1.5 s while the router's list is unconfirmed. The reader, and with it the
 deadline of 4 s, is created only afterwards. So a response can take 5.5 s.
 
-**Fix.** None was tried. The deadlines would have to count from the request's arrival.
+**Fix.** A request has [one deadline](recording-7-reference-waits-twice.md), from its arrival, and its reader gets what is left of it.
 
-**Test.** `test_responses_1_wait_for_the_revocations_counts_toward_the_response_time`, expected to fail. It measured 4.62 s three times.
-
-**What remains.** Only the error is late. Our clients time out after 6 s, and hedge after 1.2 s.
+**Test.** `test_wait_for_the_revocations_counts_toward_the_response_time`, in `tests/integration/test_response_time.py`. Before the fix it measured 4.62 s three times.

@@ -9,10 +9,11 @@ import msgspec
 
 from nobleflow.grammar.messages import MAX_COMPILE_SECONDS, Compilation, CompileGrammar, GrammarProcesses, Reply
 from nobleflow.protocol.errors import RequestError
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 
 MAX_COMPILATIONS = 4
 """At a time, of which a wallet has one."""
-MAX_WAIT_SECONDS = 5.0
+MAX_WAIT_SECONDS = START_TIMEOUT_SECONDS - MAX_COMPILE_SECONDS
 _MAX_CACHED_CHARACTERS = 16 << 20
 _ENTRY_OVERHEAD = 1024
 _TOO_COMPLEX = Compilation(

@@ -39,7 +39,7 @@ async def read_json_body(
         if not admits_small_body:
             context.body_limiter.check_capacity(wallet_id, body_bytes)
         return _decode_json(request, decoder, body)
-    with context.body_limiter.reserve_bytes(wallet_id, body_bytes):
+    with context.body_limiter.reserve_bytes(wallet_id, body_bytes), request.deadline.suspend_timeout():
         body = await request.connection.read_body(context.max_request_bytes)
         return await context.body_limiter.decode_body(wallet_id, partial(_decode_json, request, decoder), body)
 

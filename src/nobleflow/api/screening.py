@@ -24,7 +24,8 @@ async def screen_request(request: Request, new_stream: NewStream) -> None:
         limiter, wallet_id, prompt = context.body_limiter, new_stream.wallet_id, new_stream.generation_request
         vocabulary = moderator.get_vocabulary(new_stream.model)
         render_text = partial(render_prompt, vocabulary=vocabulary, max_bytes=context.max_request_bytes)
-        with limiter.reserve_bytes(wallet_id, len(prompt)):  # A long prompt takes memory and CPU time as a body does.
+        # A long prompt takes memory and CPU time as a body does.
+        with limiter.reserve_bytes(wallet_id, len(prompt)), request.deadline.suspend_timeout():
             await moderator.check_prompt(new_stream, await limiter.decode_body(wallet_id, render_text, prompt))
         request.moderation_ms = convert_to_milliseconds(loop.time() - parsed_at)
 

@@ -18,6 +18,7 @@ from nobleflow.ledger.rules import apply_operation
 from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL, GenerationRequest
 from nobleflow.protocol.streams import NewStream
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.lossy_machines import LossyMachine
@@ -59,6 +60,9 @@ class FleetClient:
         self.router = run.cluster.random.choice(run.cluster.routers)
         self._service = self.router.select_process().core.stream_service
         self._reader = self._service.create_stream(request, self)
+
+    def get_start_timeout(self):
+        return START_TIMEOUT_SECONDS
 
     def get_phases_ms(self):
         return 0, 0

@@ -77,7 +77,10 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
                 messages[-2:] = [ChatMessage("assistant", text, _list_calls(messages[-2:]))]
         for item in items:
             if item.is_reference:
+                started_at = request.connection.loop.time()
                 summary = await _find_item(request, wallet_id, item.id or "", receipts)
+                # A healthy cluster may need longer for all items than the deadline allows.
+                request.deadline.postpone(request.connection.loop.time() - started_at)
                 add_referenced_messages(await _read_item(request, summary.info, item.id or ""))
             else:
                 messages.append(item.to_chat_message())

@@ -14,7 +14,7 @@ from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.timeouts import SEARCH_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import SEARCH_TIMEOUT_SECONDS
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     MAX_READERS_PER_RECEIPT,
@@ -45,7 +45,7 @@ class ReaderContext:
     outputs: ReaderTable
     readers: dict[int, "Reader"]
     start_deadlines: dict["Reader", float]
-    """The readers whose stream is not accepted yet, oldest first."""
+    """The readers whose stream is not accepted yet."""
     leases: LeaseTable["Reader"]
     replay_queue: ReplayQueue["Reader"]
     reader_counts: Counter[str]
@@ -119,7 +119,7 @@ class Reader:
         self._held_update: ReaderUpdate | None = None
         context.readers[self.reader_id] = self
         self.created_at = context.clock.monotonic()
-        context.start_deadlines[self] = self.created_at + START_TIMEOUT_SECONDS
+        context.start_deadlines[self] = self.created_at + sink.get_start_timeout()
 
     @property
     def _next_offset(self) -> int:

@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable
-from itertools import takewhile
 from random import Random
 
 from nobleflow.cluster.lease_table import LeaseTable
@@ -131,7 +130,7 @@ class ReaderRegistry:
             is_late = now > self._next_silence_check_at + KEEPALIVE_CHECK_SECONDS / 2
             self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS
             self._context.outputs.send_keepalives(is_late=is_late)
-            for reader, _ in list(takewhile(lambda item: now > item[1], self._context.start_deadlines.items())):
+            for reader in [reader for reader, deadline in self._context.start_deadlines.items() if now > deadline]:
                 reader.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
         self.queries.check_timeouts(now)
 

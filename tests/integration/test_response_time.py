@@ -1,4 +1,4 @@
-"""Open bugs in the time to a response. journal/bugs/ has the causes."""
+"""The time to a response counts from the request's arrival."""
 
 import asyncio
 import time
@@ -8,17 +8,13 @@ import pytest
 from nobleflow.api.authentication import CONFIRMATION_TIMEOUT_SECONDS
 from nobleflow.protocol.revocations import CONFIRMATION_LIFETIME_SECONDS
 from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
-from tests.integration.conftest import start_probe  # noqa: F401
-from tests.known_issues.setup_checks import check_setup
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="responses-1: the wait for revocations does not count")
-async def test_responses_1_wait_for_the_revocations_counts_toward_the_response_time(start_probe):  # noqa: F811
-    """It is not strict, because on a slow machine the first wait times out, and the 503 is in time."""
-    with check_setup():
-        probe = await start_probe(worker_count=1)
-        stream = probe.create_stream(5)
-        await probe.wait_for_settlement(await stream.wait_for_receipt())
+@pytest.mark.real_time
+async def test_wait_for_the_revocations_counts_toward_the_response_time(start_probe):
+    probe = await start_probe(worker_count=1)
+    stream = probe.create_stream(5)
+    await probe.wait_for_settlement(await stream.wait_for_receipt())
     router, *peers = probe.cluster.routers
     for node in (*peers, *probe.cluster.ledger_nodes):
         node.pause()
