@@ -6,7 +6,7 @@ import aiohttp
 
 from nobleflow.protocol.ledger import Deposit
 from nobleflow.router.runtime.ledger_progress import read_progress
-from tests.support.integration.commands import run_command
+from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.probe import ProbeFactory
 from tests.support.waiting import wait_until
 
@@ -83,3 +83,22 @@ async def test_restarted_routers_report_a_rollback_after_a_larger_deposit(start_
     await cluster.wait_until_ready()
 
     assert all(MESSAGE in router.read_log() for router in cluster.routers)
+
+
+async def test_key_whose_limits_a_restore_has_lost_is_refused(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=1)
+    cluster, [ledger_node] = probe.cluster, probe.cluster.ledger_nodes
+    await cluster.save_snapshot(ledger_node)
+    arguments = "key", "create", probe.wallet.wallet_id, "--key-id", "new", "--budget", "5"
+    api_key = (await run_json_command(cluster, *arguments))["api_key"]
+    await cluster.restart(ledger_node, disk="snapshot")
+
+    async def send_request():
+        return (await probe.send_request("POST", "/v1/streams", token=api_key, json=probe.build_body(6))).status
+
+    async def has_passed_admission():
+        return (status := await send_request()) != 429 and status
+
+    assert await wait_until(has_passed_admission, 60, 0.1) == 401
+    assert (await run_json_command(cluster, *arguments))["api_key"] == api_key
+    assert await wait_until(has_passed_admission, 60, 0.1) == 402

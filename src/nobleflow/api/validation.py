@@ -158,6 +158,7 @@ class ParsedRequest:
         self.new_stream = NewStream(
             wallet_id=api_key.wallet_id,
             key_id=api_key.key_id,
+            has_key_limits=api_key.has_limits,
             secret_id=api_key.secret_id,
             model=options.model,
             generation_request=encoded_request,

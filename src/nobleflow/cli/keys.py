@@ -74,8 +74,10 @@ def create_key(
 ) -> None:
     """Create an API key that spends from a wallet. Only its id and its limits are stored."""
     new_id, limits = key_id or generate_id("key"), options.apply_options(NO_LIMITS)
-    ledger.run_procedure(lambda client: register_key(client, wallet_id, new_id, limits, COMMAND_TIMEOUT_SECONDS))
-    api_key = sign_api_key(ledger.read_secrets(), wallet_id, new_id)
+    has_limits = ledger.run_procedure(
+        lambda client: register_key(client, wallet_id, new_id, limits, COMMAND_TIMEOUT_SECONDS)
+    )
+    api_key = sign_api_key(ledger.read_secrets(), wallet_id, new_id, has_limits=has_limits)
     print_record({"wallet_id": wallet_id, "key_id": new_id, "api_key": api_key}, as_json=as_json)
 
 
@@ -88,7 +90,9 @@ def set_key_limits(
     if options == LimitOptions():
         raise ConfigError("give at least one of --requests-per-minute, --tokens-per-minute, --budget and --models")
     key = _find_key(ledger, wallet_id, key_id)
-    ledger.execute(SetKeyLimits(wallet_id, key_id, options.apply_options(key.limits if key else NO_LIMITS)))
+    limits = options.apply_options(key.limits if key else NO_LIMITS)
+    kept_names = frozenset(name for name, text in asdict(options).items() if text is None)
+    ledger.execute(SetKeyLimits(wallet_id, key_id, limits, kept_names=kept_names))
     key = _find_key(ledger, wallet_id, key_id)
     assert key is not None, "only the log accepts limits"
     if as_json:

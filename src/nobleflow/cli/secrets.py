@@ -1,9 +1,15 @@
 """`nobleflow secrets`: create the secrets file, and rotate its entries in three steps without downtime."""
 
+import contextlib
+import copy
+import os
+import sys
+from collections.abc import Iterator
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from nobleflow.cli.common import (
@@ -20,6 +26,7 @@ from nobleflow.cli.common import (
 )
 from nobleflow.cli.extras import require_extra
 from nobleflow.network.errors import ConfigError
+from nobleflow.network.files import read_text_file
 from nobleflow.network.secrets_file import get_ledger_secrets_file, read_ledger_secrets, read_secrets, write_secrets
 from nobleflow.protocol.credentials import (
     LedgerSecrets,
@@ -85,8 +92,9 @@ def print_management_token(secrets_file: Path) -> None:
     """Print the bearer token of the management API. A file without one gets one; copy it to every router then."""
     secrets = read_secrets(secrets_file)
     if not secrets.management_tokens:
+        previous = copy.deepcopy(secrets)
         secrets.management_tokens.append(generate_secret())
-        _save_secrets(secrets_file, secrets)
+        _save_secrets(secrets_file, secrets, previous)
         typer.echo(f"added the token to {secrets_file}; copy that file to every router", err=True)
     typer.echo(secrets.management_tokens[0])
 
@@ -137,6 +145,7 @@ def rotate_secret(
             SecretKind.ADMIN: secrets.admin_tokens,
             SecretKind.MANAGEMENT: secrets.management_tokens,
         }[kind]
+    previous = copy.deepcopy(secrets)
     if not entries:
         raise ConfigError(f"secrets_file={secrets_file} has no {kind} token to rotate")
     next_step = (RotationStep.PROMOTE, RotationStep.RETIRE, RotationStep.ADD)[compute_list_version(entries).step_index]
@@ -174,7 +183,7 @@ def rotate_secret(
         del entries[1:]
     if kind == SecretKind.SIGNING and isinstance(secrets, Secrets):
         secrets.is_signing_secret_leaked = (leaked or secrets.is_signing_secret_leaked) and step != RotationStep.RETIRE
-    _save_secrets(secrets_file, secrets)
+    _save_secrets(secrets_file, secrets, previous)
     if kind == SecretKind.ADMIN and step == RotationStep.PROMOTE:
         typer.echo("Before `retire`, give Prometheus the new output of `nobleflow secrets metrics-token`.", err=True)
     print_record({"kind": kind, "step": step, "accepted_secret_count": len(entries)}, as_json=as_json)
@@ -189,8 +198,27 @@ def _require_missing_file(path: Path) -> None:
         raise ConfigError(f"secrets_file={path} exists; replacing it would lock out everything that relies on it")
 
 
-def _save_secrets(secrets_file: Path, secrets: Secrets | LedgerSecrets) -> None:
+@contextlib.contextmanager
+def _lock_directory(path: Path) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        if sys.platform != "win32":  # Windows cannot open a directory.
+            import fcntl
+
+            stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+
+
+def _save_secrets(
+    secrets_file: Path, secrets: Secrets | LedgerSecrets, previous: Secrets | LedgerSecrets | None = None
+) -> None:
+    """Replace `previous`, which is None for a new file. Fail if another command has written the file meanwhile."""
     try:
-        write_secrets(secrets_file, secrets)
+        with _lock_directory(secrets_file.parent):
+            if previous is None:
+                _require_missing_file(secrets_file)
+            elif msgspec.json.decode(read_text_file(secrets_file), type=type(previous)) != previous:
+                raise CommandError(f"secrets_file={secrets_file} has changed meanwhile; repeat the command")
+            write_secrets(secrets_file, secrets)
     except OSError as error:
         raise CommandError(f"cannot write secrets_file={secrets_file}: {error}") from error

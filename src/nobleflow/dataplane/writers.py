@@ -335,7 +335,8 @@ def _accept_runs(
                 event = WriterEvent.FINISHED.value
         if event:
             writer.is_open = False
-            event_count = append_event(events, event_count, event, writer.handle, run.finish_code)
+            finish_code = run.finish_code if end == run_end else 0
+            event_count = append_event(events, event_count, event, writer.handle, finish_code)
         elif deferred_count:
             event_count = append_event(events, event_count, WriterEvent.GAP.value, writer.handle, 0)
     batches = split_runs(segment_numbers[:run_count], accepted_runs[:run_count], accepted_ids[:id_count])

@@ -28,6 +28,9 @@ from nobleflow.protocol.ledger import (
     WorkerAccount,
 )
 
+SIGNED_LIMITS_CLUSTER_VERSION = 3
+"""A router of an earlier release refuses the signature of a key with limits."""
+
 
 class Payout(Struct, forbid_unknown_fields=True):
     worker_id: Identifier
@@ -44,8 +47,11 @@ class PayoutResult(Struct):
 
 async def register_key(
     client: LedgerClient, wallet_id: str, key_id: str, limits: KeyLimits, timeout_seconds: float
-) -> None:
-    """Raise LedgerError unless the key may be issued. One without limits also works if the ledger cannot store it."""
+) -> bool:
+    """Raise LedgerError unless the key may be issued, and return the `has_limits` with which to sign it.
+
+    One without limits also works if the ledger cannot store it.
+    """
     wallets, revocations = await asyncio.gather(
         client.execute(GetWallets([wallet_id]), timeout_seconds),
         client.execute(GetRevocations([(wallet_id, key_id)], []), timeout_seconds),
@@ -56,6 +62,10 @@ async def register_key(
         raise LedgerError(OperationError("conflict", f"{key_id=} is revoked permanently"))
     if limits != NO_LIMITS or await client.supports_operation(CreateKey, timeout_seconds):
         await client.execute(CreateKey(wallet_id, key_id, limits), timeout_seconds)
+        if client.get_cluster_version() >= SIGNED_LIMITS_CLUSTER_VERSION:
+            page = await client.execute(FindKey(wallet_id, key_id), timeout_seconds)
+            return any(key.spent is not None for key in page.keys)
+    return False
 
 
 async def find_key(client: LedgerClient, wallet_id: str, key_id: str, timeout_seconds: float) -> KeyInfo | None:

@@ -147,7 +147,9 @@ class LedgerClient:
             endpoint.close()
 
     def reserve(self, operation: ReservationOperation, callback: Callable[[ReserveResult], None]) -> None:
-        if type(operation) in (WithdrawReservation, ExtendReservation):
+        if type(operation) is ExtendReservation:
+            self._submit_until_successful(operation, callback)
+        elif type(operation) is WithdrawReservation:
             self._submit_settlement(operation, _replace_error(callback, ReserveResult("invalid")))
         else:
             self._submit(self._queue.admissions, operation, _replace_error(callback, ReserveResult("invalid")))
@@ -229,6 +231,10 @@ class LedgerClient:
         if isinstance(result, OperationError):
             raise LedgerError(result)
         return result
+
+    def get_cluster_version(self) -> int:
+        """It is at least the ledger's once an operation has been answered."""
+        return self._link_options.cluster_version.value
 
     async def supports_operation(self, operation_type: type, timeout_seconds: float | None) -> bool:
         version = self._link_options.cluster_version

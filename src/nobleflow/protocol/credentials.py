@@ -50,6 +50,8 @@ class ApiKey(NamedTuple):
     key_id: str
     secret_id: str
     """Names the signing secret, so that whatever the key started can be ended when that secret is retired."""
+    has_limits: bool = False
+    """It was issued with limits, and is valid only while the ledger has them."""
 
 
 class WorkerCredential(NamedTuple):
@@ -79,13 +81,17 @@ def generate_secrets() -> Secrets:
     return Secrets([generate_secret()], [generate_secret()], [generate_secret()], [generate_secret()])
 
 
-def sign_api_key(secrets: Secrets, wallet_id: str, key_id: str) -> str:
-    return _sign_fields(secrets, "nfk", wallet_id, key_id)
+def sign_api_key(secrets: Secrets, wallet_id: str, key_id: str, *, has_limits: bool = False) -> str:
+    """`has_limits` changes only the signature, and needs cluster version 3."""
+    return "nfk" + _sign_fields(secrets, "nfl" if has_limits else "nfk", wallet_id, key_id)[3:]
 
 
 def verify_api_key(secrets: Secrets, token: str) -> ApiKey | None:
-    fields = _verify_fields(secrets, "nfk", token)
-    return ApiKey(*fields) if fields else None
+    for kind in ("nfk", "nfl") if token.startswith("nfk.") else ():
+        if fields := _verify_fields(secrets, kind, kind + token[3:]):
+            wallet_id, key_id, secret_id = fields
+            return ApiKey(wallet_id, key_id, secret_id, kind == "nfl")
+    return None
 
 
 def compute_max_slots(initial_slot_count: int) -> int:

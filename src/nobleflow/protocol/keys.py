@@ -50,6 +50,8 @@ class KeyAccount(Struct, array_like=True, gc=False):
     used_requests: float = 0.0
     used_tokens: float = 0.0
     updated_at: float = 0.0
+    exhausted_credits: int = 0
+    """As in the wallet."""
 
     def advance_time(self, unix_time: float) -> None:
         """Call it before the buckets are read or changed. A clock that steps back drains nothing."""
@@ -59,6 +61,12 @@ class KeyAccount(Struct, array_like=True, gc=False):
         self.used_requests = _drain_bucket(self.used_requests, limits.requests_per_minute, minutes)
         self.used_tokens = _drain_bucket(self.used_tokens, limits.tokens_per_minute, minutes)
         self.updated_at = unix_time
+
+    def replace_limits(self, limits: KeyLimits) -> None:
+        """A lower rate scales its bucket's level down, so that the bucket takes no longer to drain than before."""
+        previous, self.limits = self.limits or NO_LIMITS, limits
+        self.used_requests = _scale_level(self.used_requests, previous.requests_per_minute, limits.requests_per_minute)
+        self.used_tokens = _scale_level(self.used_tokens, previous.tokens_per_minute, limits.tokens_per_minute)
 
     def limit_credits(self, balance: int, available: int) -> tuple[int, int]:
         """Return the part of the wallet's balance, and of its available credits, that the budget leaves."""
@@ -96,6 +104,10 @@ class KeyAccount(Struct, array_like=True, gc=False):
 
 def _drain_bucket(level: float, limit: int | None, minutes: float) -> float:
     return max(level - limit * minutes, 0.0) if limit else 0.0
+
+
+def _scale_level(level: float, previous_limit: int | None, limit: int | None) -> float:
+    return level * min(limit / previous_limit, 1.0) if limit and previous_limit else 0.0
 
 
 def _compute_wait(level: float, limit: int | None) -> float:

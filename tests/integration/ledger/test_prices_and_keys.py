@@ -60,7 +60,12 @@ def generate_operations(random):
         weighted_operations = [
             (30, reserve),
             (40, protocol.Settle(earlier.receipt, token_count, "w", token_count // 2, is_undelivered=token_count < 6)),
-            (10, protocol.ExtendReservation(earlier.receipt, earlier.wallet_id, random.randrange(200))),
+            (
+                10,
+                protocol.ExtendReservation(
+                    earlier.receipt, earlier.wallet_id, random.randrange(200), bool(token_count % 2)
+                ),
+            ),
             (4, protocol.RefundReceipt(earlier.wallet_id, earlier.receipt)),
             (2, protocol.WithdrawReservation(earlier.receipt, earlier.wallet_id)),
             (1, protocol.ReleaseReceipt(earlier.receipt, earlier.wallet_id)),
@@ -106,7 +111,10 @@ async def test_random_history_gives_the_answers_and_the_usage_of_a_ledger_in_mem
     monkeypatch.setattr(transactions, "time", SimpleNamespace(time=lambda: now))
     monkeypatch.setattr(cache, "MIN_LOG_BYTES", 5000)
     monkeypatch.setattr(cache, "MAX_CLEAN_ROWS", 100)
-    service, state = await start_log(start_service, database), LedgerState(receipt_time=now, has_log=True)
+    service, state = (
+        await start_log(start_service, database),
+        LedgerState(receipt_time=now, unix_time=now, has_log=True),
+    )
     operations = generate_operations(random)
     while operations:
         batch_size = random.choice([1, 10, 40])

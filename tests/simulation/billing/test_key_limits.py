@@ -138,3 +138,26 @@ def test_other_model_is_refused_but_a_repeat_of_an_accepted_request_is_not():
         assert (refused.status, refused.error.code, repeat.receipt) == (403, "model_not_allowed", first.receipt)
 
     assert get_net_charge(cluster) == 10
+
+
+def test_retry_after_covers_the_debt_of_an_answer_without_max_tokens():
+    cluster = start_cluster(tokens_per_minute=100)
+    assert finish_requests(cluster, send_request(cluster, max_tokens=None, answer_length=300)) == ["stop"]
+
+    refused = send_request(cluster)
+    assert finish_requests(cluster, refused) == ["rate_limit_exceeded"]
+    cluster.ledger.unix_offset_seconds += int(refused.headers[b"retry-after"])
+
+    assert finish_requests(cluster, send_request(cluster)) == ["length"]
+
+
+def test_rate_refills_while_the_date_is_in_an_expired_partition():
+    cluster = start_cluster(requests_per_minute=20)
+    cluster.ledger.unix_offset_seconds = -10 * 86400
+    cluster.ledger.state.totals.expired_before = int(cluster.ledger.get_unix_time()) + 9 * 86400
+    cluster.ledger.state.keys[WALLET_ID, "limited"].used_requests = 20
+    assert finish_requests(cluster, send_request(cluster)) == ["rate_limit_exceeded"]
+
+    cluster.advance_time(4)
+
+    assert finish_requests(cluster, send_request(cluster)) == ["length"]

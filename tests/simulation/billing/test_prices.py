@@ -1,5 +1,7 @@
 """Prices, and the partial reservations of wallets with few credits."""
 
+import copy
+
 import pytest
 from msgspec.structs import replace
 
@@ -111,3 +113,48 @@ def test_new_leader_uses_the_extended_reservation_without_the_ledger():
     cluster.routers[0].kill()
 
     cluster.run_until(lambda: len(client.token_ids) == reserved)
+
+
+@pytest.mark.parametrize("available_count", [10, 100])
+def test_answer_waits_for_credits_that_another_stream_has_only_reserved(available_count):
+    cluster = start_cluster(1000)
+    blocker = open_stream(cluster, max_tokens=1000 - available_count, answer_length=400)
+    cluster.run_until(lambda: blocker.token_times)
+
+    client = open_stream(cluster, answer_length=300)
+    wait_for_settlements(cluster, blocker, client)
+
+    assert (blocker.end, client.end, get_net_charge(cluster, "small")) == (("stop", 400), ("stop", 300), 700)
+
+
+def test_answers_that_wait_for_each_other_end_when_the_balance_is_spent():
+    cluster = start_cluster(500)
+
+    clients = [open_stream(cluster) for _ in range(3)]
+    wait_for_settlements(cluster, *clients)
+
+    assert ({client.end.reason for client in clients}, get_net_charge(cluster, "small")) == ({"length"}, 500)
+
+
+def test_answer_that_stops_at_the_end_of_its_reservation_needs_no_ledger():
+    cluster = start_cluster(400)
+    client = open_stream(cluster, answer_length=100)
+    cluster.run_until(lambda: client.token_ids)
+    assert cluster.ledger.get_record(client.receipt).reserved == 100
+    cluster.ledger.outage_started_at = cluster.events.now
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 100)
+
+
+def test_answer_whose_reservation_a_restore_has_lost_is_complete():
+    cluster = start_cluster(400)
+    backup = copy.deepcopy(cluster.ledger.state)
+    client = open_stream(cluster, answer_length=300)
+    cluster.run_until(lambda: client.token_ids)
+    cluster.ledger.state, cluster.ledger.is_restored = backup, True
+
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("stop", 300)

@@ -63,6 +63,8 @@ def check_latency(cluster, stream, limit_seconds=inf):
                 replay_seconds = offset // subscriptions._BACKLOG_TOKENS * config.max_flush_interval_seconds
                 attached_at = response.started_at + worker.round_trip_seconds + ATTACHMENT_SECONDS
                 deadline = max(deadline, attached_at + replay_seconds)
+            if reserved_at := _find_end_of_credit_wait(cluster, stream, offset):
+                deadline = max(deadline, reserved_at + worker.round_trip_seconds + ATTACHMENT_SECONDS)
             calm_since = emitted_at - RECOVERY_SECONDS
             if (
                 is_assigned
@@ -171,6 +173,14 @@ def list_emissions(cluster, stream):
             times = [max(time, state.assigned_at or 0) for time in state.emit_times[:token_count]]
             emissions += [Emission(worker, time - START_MONOTONIC_TIME, bool(job.epoch)) for time in times]
     return emissions
+
+
+def _find_end_of_credit_wait(cluster, stream, offset):
+    """Return when the token at `offset` was reserved, if other streams' reservations have held the answer up."""
+    ledger = cluster.ledger
+    if any(receipt == stream.receipt and count <= offset for receipt, count in ledger.blocked_extensions):
+        return next(time for time, offsets in ledger.extensions[stream.receipt] if offset in offsets)
+    return None
 
 
 def _has_faulty_extension(cluster, stream, offset):

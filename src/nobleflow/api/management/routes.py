@@ -89,10 +89,12 @@ async def refund_credits(context: ApiContext, wallet_id: Identifier, body: docum
 async def create_key(context: ApiContext, wallet_id: Identifier, body: documents.KeyBody) -> documents.IssuedKey:
     """Create an API key. The same key_id gives the same key; the default is a random one."""
     key_id = body.key_id or generate_id("key")
-    await wait_for_ledger(
+    has_limits = await wait_for_ledger(
         administration.register_key(context.ledger, wallet_id, key_id, body.limits, LEDGER_TIMEOUT_SECONDS)
     )
-    return documents.IssuedKey(wallet_id, key_id, sign_api_key(context.secrets, wallet_id, key_id))
+    return documents.IssuedKey(
+        wallet_id, key_id, sign_api_key(context.secrets, wallet_id, key_id, has_limits=has_limits)
+    )
 
 
 @_add_endpoint("get", "/wallets/{wallet_id}/keys")

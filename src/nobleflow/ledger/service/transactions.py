@@ -42,7 +42,8 @@ class LocalWriter:
         """Calls must not overlap. After StorageUnavailableError, any of `operations` may have committed."""
 
         def apply_operations(state: LedgerState) -> Commit:
-            state.receipt_time = compute_receipt_time(state.totals, time.time())
+            state.unix_time = time.time()
+            state.receipt_time = compute_receipt_time(state.totals, state.unix_time)
             results = [apply_operation(state, operation) for operation in operations]
             writer_id, commit_count = self._marker
             # Clients get only this service's markers, so one must also follow the commits of another.

@@ -81,7 +81,7 @@ def format_close_subject(wallet_id: str) -> str:
 
 def _count_unknown_close(state: LedgerState, wallet_id: str) -> bool:
     """Return False beyond the limit. A time that is further ahead than a burst is from a clock that stepped back."""
-    subject, now = format_close_subject(wallet_id), int(1000 * state.receipt_time)
+    subject, now = format_close_subject(wallet_id), int(1000 * state.unix_time)
     burst_milliseconds = UNKNOWN_CLOSE_BURST * UNKNOWN_CLOSE_INTERVAL_MILLISECONDS
     backlog = state.fences.get(subject, 0) - now
     backlog = (backlog if 0 < backlog <= 2 * burst_milliseconds else 0) + UNKNOWN_CLOSE_INTERVAL_MILLISECONDS

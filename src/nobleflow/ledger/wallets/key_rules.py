@@ -1,6 +1,6 @@
 """Registers API keys and sets their limits. Only the log stores them."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from nobleflow.ledger.metadata.revocation_rules import format_key_subject
 from nobleflow.ledger.state import LedgerState, ReceiptRecord
@@ -37,8 +37,10 @@ def set_key_limits(state: LedgerState, operation: CreateKey | SetKeyLimits) -> C
     wallet_id, key_id = name = operation.wallet_id, operation.key_id
     key = state.keys.setdefault(name, KeyAccount(wallet_id, key_id, int(state.receipt_time)))
     state.changes.keys[name] = key
-    if key.limits or operation.limits != NO_LIMITS:
-        _replace_limits(state, key, operation.limits)
+    kept_names = operation.kept_names if isinstance(operation, SetKeyLimits) else ()
+    kept_limits = {name: value for name, value in asdict(key.limits or NO_LIMITS).items() if name in kept_names}
+    if (limits := replace(operation.limits, **kept_limits)) != NO_LIMITS or key.limits:
+        _replace_limits(state, key, limits)
     return CountResult(1)
 
 
@@ -65,7 +67,7 @@ def find_limited_key(state: LedgerState, wallet_id: str, key_id: str | None) -> 
     key = state.keys.get((wallet_id, key_id or ""))
     if key is None or key.limits is None:
         return None
-    key.advance_time(state.receipt_time)
+    key.advance_time(state.unix_time)
     return key
 
 
@@ -84,7 +86,7 @@ def change_receipt_key(state: LedgerState, record: ReceiptRecord) -> KeyAccount:
 
 
 def _replace_limits(state: LedgerState, key: KeyAccount, limits: KeyLimits) -> None:
-    key.advance_time(state.receipt_time)
-    key.limits = limits
+    key.advance_time(state.unix_time)
+    key.replace_limits(limits)
     wallet = state.changes.wallets[key.wallet_id] = state.wallets[key.wallet_id]
     wallet.has_limited_key = True

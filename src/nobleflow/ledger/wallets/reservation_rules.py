@@ -73,6 +73,10 @@ def _decide_reservation(state: LedgerState, operation: Reserve, receipt: bytes) 
     wallet, revoked = state.wallets.get(wallet_id), state.revocation_subjects
     if wallet is None or (revoked and format_key_subject(wallet_id, operation.key_id) in revoked):
         return ReceiptRecord(receipt, wallet_id, "unauthorized")
+    if operation.requires_registration and not (
+        wallet.has_limited_key and find_limited_key(state, wallet_id, operation.key_id)
+    ):
+        return ReceiptRecord(receipt, wallet_id, "unauthorized")
 
     key_digest = None if operation.idempotency_key is None else compute_key_digest(operation.idempotency_key)
     if key_digest and (known := find_key(state, operation, key_digest)):
@@ -132,8 +136,7 @@ def _choose_size(
     if not operation.allows_partial and price.is_balance_blocked(balance, available):
         return "insufficient_balance"
     token_count = _choose_hold(price, available, 0, max_tokens)
-    is_too_small = price.count_affordable_tokens(available, MIN_HOLD_TOKENS) < MIN_HOLD_TOKENS
-    max_tokens = price.count_affordable_tokens(available if is_too_small else balance, max_tokens)
+    max_tokens = price.count_affordable_tokens(balance, max_tokens)
     return token_count, max_tokens if token_count < max_tokens else 0
 
 
@@ -150,6 +153,8 @@ def _choose_hold(price: StreamPrice, credit_count: int, held_count: int, max_tok
 
 
 def _resize_reservation(state: LedgerState, record: ReceiptRecord, token_count: int) -> None:
+    if record.is_exhausted:
+        _set_exhausted(state, record, False)
     amount = record.price.compute_charge(token_count) if record.price else token_count
     wallet = state.changes.wallets[record.wallet_id] = state.wallets[record.wallet_id]
     wallet.reserved += amount - record.reserved
@@ -164,7 +169,33 @@ def extend_reservation(state: LedgerState, operation: ExtendReservation) -> Rese
     if record is None or (record.state, record.wallet_id) != ("reserved", operation.wallet_id):
         return ReserveResult("invalid")
     _extend_past(state, record, operation.token_count)
-    return ReserveResult("reserved", record.reserved, None, record.reserved_token_count, record.max_tokens)
+    result = ReserveResult("reserved", record.reserved, None, record.reserved_token_count, record.max_tokens)
+    if operation.is_exhausted and record.get_reserved_token_count() <= operation.token_count < record.max_tokens:
+        if not record.is_exhausted:
+            _set_exhausted(state, record, True)
+            state.changes.extended_receipts.append(record)
+        next_charge = (record.price or DEFAULT_PRICE).compute_charge(operation.token_count + 1)
+        result.may_grow_later = record.reserved + _count_unspent_credits(state, record) >= next_charge
+    return result
+
+
+def _set_exhausted(state: LedgerState, record: ReceiptRecord, is_exhausted: bool) -> None:
+    """Change `record.is_exhausted`. Without that mark, two answers could wait for each other's credits."""
+    record.is_exhausted, amount = is_exhausted, record.reserved if is_exhausted else -record.reserved
+    wallet = state.changes.wallets[record.wallet_id] = state.wallets[record.wallet_id]
+    wallet.exhausted_credits += amount
+    if record.is_key_limited:
+        change_receipt_key(state, record).exhausted_credits += amount
+
+
+def _count_unspent_credits(state: LedgerState, record: ReceiptRecord) -> int:
+    """Return what would be available to `record` if every stream that is not exhausted released all its credits."""
+    wallet = state.wallets[record.wallet_id]
+    credit_count = wallet.balance - wallet.exhausted_credits
+    if record.is_key_limited and (key := find_limited_key(state, record.wallet_id, record.key_id)):
+        remainder, _ = key.limit_credits(wallet.balance, credit_count)
+        credit_count = min(credit_count, remainder - key.exhausted_credits)
+    return credit_count
 
 
 def _extend_past(state: LedgerState, record: ReceiptRecord, token_count: int) -> None:
@@ -192,6 +223,9 @@ def withdraw_reservation(state: LedgerState, operation: WithdrawReservation) -> 
         return ReserveResult("invalid")
     elif record.state == "reserved":
         _close_reservation(state, record, 0, None, 0)
+        if record.is_key_limited:
+            key = change_receipt_key(state, record)
+            key.used_requests = max(key.used_requests - 1, 0.0)
         binding = record.wallet_id, record.key_digest or b""
         if state.key_bindings.get(binding) == (receipt, record.request_hash):
             del state.key_bindings[binding]
@@ -254,6 +288,8 @@ def _release_reservation(state: LedgerState, record: ReceiptRecord) -> None:
 def _close_reservation(
     state: LedgerState, record: ReceiptRecord, charged: int, worker_id: str | None, paid: int
 ) -> None:
+    if record.is_exhausted:
+        _set_exhausted(state, record, False)
     record.state, record.charged, record.worker_id, record.paid = "settled", charged, worker_id, paid
     if record.receipt not in state.changes.new_receipts:
         state.changes.settled_receipts.append(record)

@@ -306,6 +306,7 @@ class Admission:
             is_extendable=request.is_max_tokens_default
             and self._context.cluster_version.allows_type(ExtendReservation),
             is_audited=request.audit is not None,
+            requires_registration=request.has_key_limits,
             replaced_receipt=request.replaced_receipt,
         )
         self._context.ledger.reserve(operation, partial(self._receive_reserve_result, intent.receipt))

@@ -4,7 +4,7 @@ from math import ceil
 from typing import get_args
 
 from nobleflow.protocol.errors import ErrorCode, RequestError
-from nobleflow.protocol.keys import MINUTE_SECONDS, NO_LIMITS, KeyAccount, KeyRefusal
+from nobleflow.protocol.keys import NO_LIMITS, KeyAccount, KeyRefusal
 from nobleflow.protocol.ledger import NEEDS_LOG_MESSAGE, ReserveStatus
 from nobleflow.protocol.streams import NewStream
 
@@ -59,7 +59,7 @@ def describe_refusal(request: NewStream, status: ReserveStatus, key: KeyAccount 
         message = f"the prompt and max_tokens, {token_count} tokens in all, exceed what is left of {limit}"
         if status == "above_token_limit":
             return RequestError("too_large", f"{message}, even if it is unused; lower max_tokens")
-    wait_seconds = max(1.0, key.compute_request_wait(1), min(key.compute_token_wait(token_count), MINUTE_SECONDS))
+    wait_seconds = max(1.0, key.compute_request_wait(1), key.compute_token_wait(token_count))
     return RequestError("rate_limit_exceeded", message, retry_after_seconds=ceil(wait_seconds))
 
 

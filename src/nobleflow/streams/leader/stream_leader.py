@@ -18,6 +18,7 @@ from nobleflow.protocol.ledger import ROUTER_FAILURE_CLUSTER_VERSION, ReserveRes
 from nobleflow.protocol.prices import DEFAULT_PRICE
 from nobleflow.protocol.streams import Assignment, ClosePolicy, DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
+from nobleflow.protocol.worker import FINISH_REASONS
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
 from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
 from nobleflow.streams.billing.audits import describe_answer
@@ -107,7 +108,9 @@ class StreamLeader:
         self._writer = StreamWriter(context, self, segment, max_tokens, now)
         self._reservation: PartialReservation | None = None
         if 0 < reserved_token_count < max_tokens:
-            self._reservation = PartialReservation(context.ledger, state.opening, reserved_token_count)
+            self._reservation = PartialReservation(
+                context.ledger, context.cluster_version, state.opening, reserved_token_count, max_tokens
+            )
             self._writer.set_reserved_end(self._reservation.token_count)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row, context.grammars), now)
         self.standby = self._handoff.standby
@@ -395,7 +398,7 @@ class StreamLeader:
 
     def _extend_reservation(self, now: float, *, may_ask: bool = True) -> None:
         if self._reservation and self._phase < Phase.COMPLETE:
-            if self._reservation.is_exhausted(self._writer.row.next_offset):
+            if self._reservation.is_exhausted():
                 self.end_stream("length", now)
             elif may_ask:
                 self._reservation.request_extension(self._writer.row.next_offset, self._receive_extension)
@@ -682,9 +685,11 @@ class StreamLeader:
             self._handoff.handle_token_gap(now)
             return
         if self._reservation and event == WriterEvent.CONTEXT_FULL and self._writer.awaits_credits:
-            self._extend_reservation(now)
-            self._update_billing_state(now)
-            return
+            if FINISH_REASONS[finish_code] != "stop":
+                self._extend_reservation(now)
+                self._update_billing_state(now)
+                return
+            event = WriterEvent.FINISHED  # It needs no further token.
         try:
             reason = self._writer.evaluate_event(event, finish_code)
         except InvalidOutputError as error:

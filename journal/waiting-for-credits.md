@@ -1,0 +1,30 @@
+# Answers that wait for credits
+
+## Problem
+An answer without `max_tokens` in a wallet with few credits [reserves in steps](prices-and-limits.md#requests-without-max_tokens), and a refused step ended it as `length`. In a recording of release 0.6.0 by an independent
+test (run by a model), that cut 709 of 26,795 answers whose credits other streams had only reserved. The first version had waited for 2.75 s, and that was removed because the simulator reported the stall.
+That was the wrong choice: a stall costs time, and the cut is a wrong answer.
+
+Waiting alone deadlocks. Two answers at the end of their reservations would each wait for the other's credits, although both have spent theirs.
+
+## Options
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| A distinct reason for the end | The answer is still cut, and OpenAI's APIs have no such reason. |
+| Wait for a fixed time | A stream with a large `max_tokens` holds its credits for minutes, so any timeout cuts answers. Every really empty wallet would wait that long too. |
+| Wait only for streams with `max_tokens` | A partial reservation also releases most of its credits when its answer stops. |
+| Take credits from another reservation | The ledger would have to ask that stream's leader. |
+| **The ledger marks the exhausted reservations** | Chosen. |
+
+A leader says in its extension that the answer has used all its tokens. The ledger marks that receipt, and adds its credits to a sum in the wallet and in the key. The answer may wait if the balance and the budget,
+less those sums, pay for its next token. So the last answer to become exhausted ends, and then all the others do. Growth or a settlement removes the mark, and a delayed copy for a smaller size sets none.
+
+A service of 0.6.0 would drop the sums when it rewrites a row, so leaders send the mark only from cluster version 3 on.
+
+## Cost
+- Three rows have one more field, of one byte each while it is unset.
+- A waiting answer keeps its worker's slot, and repeats its extension in each periodic round. A paused one no longer does.
+- A reservation that nobody settles, as after a restore, lets an answer wait until `ledger release`. Its caller can cancel it.
+- A refusal is final only if the request was sent with the reservation used up, which can add one round before `length`.
