@@ -42,13 +42,11 @@ from nobleflow.dataplane.tables import (
     prefetch_row,
 )
 from nobleflow.protocol.vocabulary import Vocabulary
+from nobleflow.protocol.worker import EMPTY_TOKEN_ALLOWANCE, TOKENS_PER_EMPTY_TOKEN
 
 PRIORITY_RANK = 1 << 30
 BURST_TOKENS = 256
 """The tokens that an epoch may deliver beyond the model's speed limit."""
-EMPTY_TOKEN_ALLOWANCE = 8
-TOKENS_PER_EMPTY_TOKEN = 8
-"""Beyond the allowance, at most one in this many tokens of an epoch may render nothing."""
 
 
 class WriterEvent(IntEnum):

@@ -5,11 +5,11 @@ from itertools import pairwise
 from math import ceil, inf
 from typing import TYPE_CHECKING
 
-from nobleflow.dataplane.writers import EMPTY_TOKEN_ALLOWANCE, PRIORITY_RANK, TOKENS_PER_EMPTY_TOKEN, WriterEvent
+from nobleflow.dataplane.writers import PRIORITY_RANK, WriterEvent
 from nobleflow.protocol.generation import FinishReason, ModelConfig
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.protocol.vocabulary import Vocabulary
-from nobleflow.protocol.worker import FINISH_REASONS
+from nobleflow.protocol.worker import EMPTY_TOKEN_ALLOWANCE, FINISH_REASONS, TOKENS_PER_EMPTY_TOKEN
 from nobleflow.streams.billing.caller import compute_unread_interval
 from nobleflow.streams.leader.context import LeaderContext, RecordSink
 
