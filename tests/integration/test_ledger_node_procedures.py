@@ -185,6 +185,52 @@ async def test_wal_archive_is_replayed_up_to_the_target(start_cluster: ClusterFa
     await assert_wallet_is_usable(cluster, 863)
 
 
+def reuse_original_backup(work_directory: Path) -> None:
+    shutil.rmtree(work_directory / "backup")
+    (work_directory / "original").rename(work_directory / "backup")
+
+
+async def test_replay_ignores_the_files_of_a_trial(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    cluster = await start_archiving_cluster(start_cluster, work_directory)
+    target_time = str(datetime.now(UTC))
+    for index in range(4):
+        await cluster.ledger_client.execute(Deposit("saved", f"after-target-{index}", 100), timeout_seconds=60)
+        await wait_for_archiver(cluster, work_directory)
+    commands = f'cp -a archive "$ARCHIVE"\n{read_commands("Restore from a WAL archive")}'
+    variables = {"ARCHIVE": str(work_directory / "copy"), "TARGET_TIME": target_time}
+    server_directory = cluster.ledger_nodes[0].data_directory / "servers"
+    await cluster.kill(cluster.ledger_nodes)
+    await run_commands(commands, server_directory, work_directory, **variables)
+    reuse_original_backup(work_directory)
+
+    await restore_backup(cluster, work_directory, "Restore from a WAL archive", ARCHIVE=str(work_directory / "archive"))
+    await assert_wallet_is_usable(cluster, 523)
+
+
+async def test_new_archive_continues_a_backup_that_was_restored_twice(
+    start_cluster: ClusterFactory, work_directory: Path
+) -> None:
+    assert "In any case, [start a new one](#start-a-new-wal-archive)" in MANUAL_FILE.read_text()
+    cluster = await start_archiving_cluster(start_cluster, work_directory)
+    variables = {"ARCHIVE": str(work_directory / "archive")}
+    await wait_for_archiver(cluster, work_directory)
+    await cluster.kill(cluster.ledger_nodes)
+    server_directory = cluster.ledger_nodes[0].data_directory / "servers"
+    await run_commands(read_commands("Restore from a WAL archive"), server_directory, work_directory, **variables)
+    shutil.rmtree(work_directory / "original")
+    await restore_backup(cluster, work_directory, "Start a new WAL archive", **variables)
+    primary, *_ = await wait_until_fully_replicated(cluster)
+    await cluster.kill([primary])  # The archive gets a higher timeline than the second restore will begin.
+    await cluster.ledger_client.execute(Deposit("saved", "abandoned", 5), timeout_seconds=60)
+    await cluster.restart(primary)
+    await wait_for_archiver(cluster, work_directory)
+
+    await restore_backup(cluster, work_directory, "Start a new WAL archive", **variables)
+    await cluster.ledger_client.execute(Deposit("saved", "after-restore", 40), timeout_seconds=60)
+    await replay_archive(cluster, work_directory)
+    await assert_wallet_is_usable(cluster, 163)
+
+
 async def test_replay_of_a_backup_with_standby_signal_ends(start_cluster: ClusterFactory, work_directory: Path) -> None:
     """A standby's backup has that file, with which the server would wait for more WAL at the end of the archive."""
     cluster = await start_archiving_cluster(start_cluster, work_directory)

@@ -59,6 +59,8 @@ ExportDirOption = Annotated[
     Path | None,
     typer.Option(
         envvar="NOBLEFLOW_EXPORT_DIR",
+        parser=Path,  # The default parser calls stat(), which blocks while the storage hangs.
+        metavar="PATH",
         help="Where old receipts go. Default: DATA_DIR/exports with SQLite; with PostgreSQL, nothing is deleted.",
     ),
 ]

@@ -39,6 +39,7 @@ from nobleflow.network.addresses import is_loopback
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
 from nobleflow.network.logs import BoundedQueueHandler
+from nobleflow.network.threads import DaemonExecutor
 from nobleflow.network.tls import create_client_context, create_operator_context
 from nobleflow.protocol.generation import SIMULATED_MODEL, ModelConfig
 from nobleflow.protocol.worker import MAX_SLOTS
@@ -50,7 +51,6 @@ from nobleflow.worker.simulated import SimulatedBackEnd, SimulatedGenerator
 from nobleflow.worker.simulated_cache import create_typical_cache
 from nobleflow.worker.simulated_text import SimulatedLie
 from nobleflow.worker.status import Event
-from nobleflow.worker.threads import DaemonExecutor
 
 LLAMA_API_KEY_VARIABLE = "NOBLEFLOW_LLAMA_API_KEY"
 

@@ -42,6 +42,17 @@ async def pardon_worker(fleet, worker_id):
     return await restore_reversed_pay(fleet.ledger, audit)
 
 
+async def test_conviction_changes_no_receipt_that_may_be_exported(fleet, database):
+    await convict_worker(fleet, "liar")
+    receipt, _ = await settle_long_stream(fleet, 50, ["liar"], 50)
+    await database.change_rows(f"UPDATE totals SET expired_before = {2**31}{database._version_update}")
+
+    audit = await fleet.get_audit("liar")
+    await fleet.ledger.execute(protocol.ReverseReceipt("liar", audit.change_number, receipt))
+
+    assert (await fleet.ledger.execute(protocol.GetReceipts([receipt]))).receipts[0].refunded == 0
+
+
 async def test_pay_of_another_worker_is_refunded_only_within_the_budget(fleet):
     for worker_id in "liar", "accomplice":
         await convict_worker(fleet, worker_id)

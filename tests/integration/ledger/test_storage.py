@@ -13,7 +13,7 @@ import pytest
 from nobleflow.ledger.log.storage import HEAD_SUBJECT
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.service import retention
-from nobleflow.ledger.service.retention import RetentionPolicy, delete_expired_partitions, expire_partitions
+from nobleflow.ledger.service.retention import RetentionPolicy, delete_expired_partitions
 from nobleflow.ledger.state import LedgerState
 from nobleflow.ledger.storage import interface as storage
 from nobleflow.ledger.storage import sqlite
@@ -31,6 +31,7 @@ from nobleflow.protocol.ledger import (
     Settle,
     WithdrawEarnings,
 )
+from tests.integration.ledger.old_receipts import open_with_expired_receipts, settle_old_receipts
 from tests.integration.ledger.support import build_reserve, create_segment_id, run_ledger
 from tests.support.integration.ledger_scenarios import DAY_SECONDS, generate_operations, read_exported_receipts
 from tests.support.waiting import wait_until
@@ -94,24 +95,6 @@ def test_both_dialects_have_the_same_schema_versions():
         [version for version, _ in storage.read_migrations(dialect, 0)] for dialect in ("sqlite", "postgres")
     )
     assert sqlite_versions == postgres_versions == list(range(1, len(sqlite_versions) + 1))
-
-
-async def settle_old_receipts(ledger, database, receipt_count):
-    await ledger.create_wallets(["bob"], 10**6)
-    segment_id = create_segment_id(age_seconds=9 * DAY_SECONDS)
-    reserves = [build_reserve(wallet_id="bob", segment_id=segment_id) for _ in range(receipt_count)]
-    await asyncio.gather(*map(ledger.execute, reserves))
-    await asyncio.gather(*(ledger.execute(Settle(reserve.receipt, 5, "worker", 2)) for reserve in reserves))
-    await database.advance_running_time(8 * DAY_SECONDS)
-    await ledger.execute(build_reserve())
-    return reserves
-
-
-async def open_with_expired_receipts(database, policy):
-    adapter = database.create_storage()
-    await adapter.open()
-    await expire_partitions(adapter, policy.retention_seconds, asyncio.Lock())
-    return adapter
 
 
 async def test_old_receipts_are_exported_then_deleted_and_the_audit_still_balances(

@@ -225,3 +225,13 @@ def test_each_retry_refunds_one_answer_among_more_identical_requests_than_a_grou
         )
 
     assert ledger.get_net_charge() == 10 * call_count
+
+
+def test_retry_refunds_no_expired_receipt_but_a_late_settlement_is_refunded():
+    ledger, settled, undelivered = Ledger(), Attempt(0, 30), Attempt(0, 20, digest=b"e" * 16, is_undelivered=True)
+    ledger.apply_operations(*settled.operations, undelivered.reserve)
+    ledger.state.totals.expired_before = HOUR_START + 3600
+
+    ledger.apply_operations(*Attempt(1, 0).retries, undelivered.settle)
+
+    assert ledger.list_amounts(settled, undelivered) == [(30, 0), (20, 20)]

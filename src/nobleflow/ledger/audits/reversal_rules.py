@@ -5,6 +5,7 @@ what the wallet's refund budget has covered.
 """
 
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, StateKeys, TransferKey, decode_receipt
+from nobleflow.ledger.wallets.expiry_rules import find_unexpired_receipt
 from nobleflow.ledger.wallets.refund_rows import REVERSAL_INFIX, is_budgeted_refund
 from nobleflow.ledger.wallets.refund_rules import get_refunded_amount, take_from_budget
 from nobleflow.ledger.wallets.transfer_rules import (
@@ -22,7 +23,7 @@ def reverse_receipt(state: LedgerState, operation: ReverseReceipt) -> ReversalRe
     audit = state.audits.get(worker_id)
     if not (audit and audit.is_convicted and audit.change_number == operation.change_number):
         return _build_conflict(operation, "conviction")
-    record = state.receipts.get(decode_receipt(receipt))
+    record = find_unexpired_receipt(state, receipt)
     if record and _is_covered(audit, record, receipt):
         clawback_key, _ = _list_transfer_keys(operation)
         amount = min(record.paid, describe_worker(state, worker_id).balance)

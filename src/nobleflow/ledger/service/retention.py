@@ -1,17 +1,13 @@
 """Counts the ledger's running time, merges old partitions, and exports and deletes those past the retention period.
 
 A partition is exported only when it cannot change any more: it lies before `Totals.expired_before`, so it gets no new
-receipt, and it has no open reservation.
+receipt and no refund, and it has no open reservation.
 """
 
 import asyncio
 import contextlib
-import gzip
-import hashlib
 import logging
-import tempfile
 import time
-import zlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -23,6 +19,7 @@ import msgspec
 from nobleflow.ledger.log.archive import clear_partition, count_page_receipts
 from nobleflow.ledger.log.reports import list_receipt_pages, scan_records
 from nobleflow.ledger.log.storage import get_log
+from nobleflow.ledger.service.export_files import write_export
 from nobleflow.ledger.service.scans import describe_receipts
 from nobleflow.ledger.state import (
     PARTITION_SECONDS,
@@ -39,7 +36,6 @@ from nobleflow.ledger.storage.interface import (
     StorageUnavailableError,
 )
 from nobleflow.ledger.wallets.expiry_rules import RUNNING_TIME_STEP_SECONDS, advance_expiry
-from nobleflow.network.files import sync_path
 
 CHECK_INTERVAL_SECONDS = 600
 MIN_MERGE_RETRY_SECONDS = 0.25
@@ -141,7 +137,7 @@ async def _delete_partition(storage: LedgerStorage, partition_time: int, export_
         return
     if settled_count and not is_exported:
         pages = _encode_settled_receipts(storage, partition_time, settled_count)
-        await _write_export(export_directory / f"receipts-{hour}.jsonl.gz", pages)
+        await write_export(export_directory / f"receipts-{hour}.jsonl.gz", pages)
     if log:
         await clear_partition(log, partition_time)
     await storage.delete_partition(partition_time)
@@ -177,32 +173,3 @@ async def _read_settled_receipts(storage: LedgerStorage, partition_time: int) ->
                 yield records
                 records = []
         yield records
-
-
-async def _write_export(path: Path, pages: AsyncIterator[bytes]) -> None:
-    """Create `path` atomically and durably."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=".partial-") as temporary_directory:
-        temporary_path = Path(temporary_directory, path.name)
-        with gzip.open(temporary_path, "wb", compresslevel=3) as file:
-            async for page in pages:
-                await asyncio.to_thread(file.write, page)
-        await asyncio.to_thread(sync_path, temporary_path)
-        temporary_path.replace(await asyncio.to_thread(_select_export_path, path, temporary_path))
-    for directory in (path.parent, path.parent.parent):
-        await asyncio.to_thread(sync_path, directory)
-
-
-def _select_export_path(path: Path, new_export: Path) -> Path:
-    """A restored ledger exports an hour again, with other receipts. That export is named after its content."""
-    if not path.exists() or (digest := _compute_export_digest(new_export)) == _compute_export_digest(path):
-        return path
-    return path.with_name(path.name.replace(".", f"-{digest}.", 1))
-
-
-def _compute_export_digest(path: Path) -> str:
-    with gzip.open(path) as file:
-        try:
-            return hashlib.file_digest(file, "sha256").hexdigest()[:16]
-        except (gzip.BadGzipFile, EOFError, zlib.error):
-            return "damaged"

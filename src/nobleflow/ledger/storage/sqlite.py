@@ -58,7 +58,7 @@ from nobleflow.ledger.storage.interface import (
     read_migrations,
     run_steps,
 )
-from nobleflow.ledger.storage.sqlite_copies import is_damage, rebuild_copies
+from nobleflow.ledger.storage.sqlite_copies import create_first_copy, is_damage, rebuild_copies
 from nobleflow.ledger.storage.sqlite_mirror import (
     CommitMismatchError,
     MirroredTransaction,
@@ -119,6 +119,8 @@ class SqliteStorage:
     async def _open_writer(self) -> None:
         self.close()
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with self._handle_errors(), lock_directory(self._directory):
+            create_first_copy(self._paths)
         if not self.damage.suspects:
             # It also fails for a new ledger, a restored backup and an earlier schema.
             with suppress(DamageError), _translate_errors():

@@ -18,6 +18,7 @@ import msgspec
 
 from nobleflow.ledger.storage.interface import DamageError, read_migrations
 from nobleflow.network.files import sync_path
+from nobleflow.protocol.versions import FIRST_VERSION
 
 DIGEST_MODULUS = 2**63
 COMMIT_COUNT_FILE_NAME = "commit-count"
@@ -117,6 +118,19 @@ def inspect_copy(connection: sqlite3.Connection) -> Inspection | None:
     return None
 
 
+def create_first_copy(paths: Sequence[Path]) -> None:
+    """Create a new ledger unless a file of an earlier one exists. No crash leaves `paths[0]` without a schema."""
+    directory = paths[0].parent
+    if (directory / COMMIT_COUNT_FILE_NAME).exists() or any(any(directory.glob(f"{path.name}*")) for path in paths):
+        return
+    temporary_path = directory / f"new-{paths[0].name}"
+    with closing(connect_copy(temporary_path)) as connection:
+        _migrate_copy(connection, FIRST_VERSION)
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # That of close() reports no error.
+    temporary_path.replace(paths[0])
+    sync_path(directory)
+
+
 def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:
     """Migrate the newest intact file, and copy it to the other. Return whether that other one was damaged or behind."""
     inspections = {path: _inspect_file(path) for path in paths if path.exists() and path.stat().st_size}
@@ -129,10 +143,15 @@ def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:
     source_path = _select_source(inspections) or paths[0]
     source_inspection = inspections.get(source_path)
     is_current = verify_commit_count(source_path.parent, source_inspection.commit_count if source_inspection else -1)
+    if not source_inspection or source_inspection.commit_count == _NO_SCHEMA:
+        raise DamageError(
+            f"every copy of the ledger is damaged: path={source_path} is empty, as after a failed backup;"
+            " restore a complete backup, or use an empty directory for a new ledger"
+        )
     (target_path,) = set(paths) - {source_path}
     target_inspection = inspections.get(target_path, source_inspection)
     is_target_known = target_inspection and (target_inspection.is_intact or target_inspection == source_inspection)
-    if inspections and not is_current and not is_target_known:
+    if not is_current and not is_target_known:
         raise DamageError(f"path={target_path} and {COMMIT_COUNT_FILE_NAME} are damaged; the other file may be old")
     with closing(connect_copy(source_path)) as source:
         _migrate_copy(source, cluster_version)
@@ -154,7 +173,7 @@ def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:
 
 
 def _select_source(inspections: dict[Path, Inspection | None]) -> Path | None:
-    """Return None for a new ledger. Two files with the same content are right even if both were edited with SQL."""
+    """Return None without any file. Two files with the same content are right even if both were edited with SQL."""
     readable = {path: inspection for path, inspection in inspections.items() if inspection}
     if len(readable) == 2 and len({inspection.digest for inspection in readable.values()}) == 1:
         return next(iter(readable))

@@ -11,6 +11,7 @@ from nobleflow.ledger.state import (
     LedgerState,
     ReceiptRecord,
     Totals,
+    decode_receipt,
     get_partition_time,
     get_time_bound,
 )
@@ -30,6 +31,16 @@ def add_receipt(state: LedgerState, record: ReceiptRecord) -> None:
     partition_time, running_seconds = get_partition_time(get_segment_time(receipt)), state.totals.running_seconds
     if state.partitions.get(partition_time) != running_seconds:
         state.partitions[partition_time] = state.changes.partitions[partition_time] = running_seconds
+
+
+def is_receipt_expired(state: LedgerState, record: ReceiptRecord) -> bool:
+    """Such a settled receipt may be exported already, so it counts as deleted and gets no further refund."""
+    return record.state == "settled" and get_segment_time(record.receipt) < state.totals.expired_before
+
+
+def find_unexpired_receipt(state: LedgerState, receipt: str) -> ReceiptRecord | None:
+    record = state.receipts.get(decode_receipt(receipt))
+    return None if record is None or is_receipt_expired(state, record) else record
 
 
 def get_key_range(recent_partition_times: Collection[int]) -> tuple[bytes, bytes]:

@@ -15,6 +15,7 @@ from itertools import chain
 from operator import attrgetter, itemgetter
 
 from nobleflow.ledger.state import CallGroup, LedgerState, ReceiptRecord
+from nobleflow.ledger.wallets.expiry_rules import find_unexpired_receipt, is_receipt_expired
 from nobleflow.ledger.wallets.refund_rows import (
     MAX_GROUP_ROWS,
     ROUTER_FAILURE_SUFFIX,
@@ -27,7 +28,7 @@ from nobleflow.ledger.wallets.refund_rows import (
     list_retry_groups,
 )
 from nobleflow.ledger.wallets.transfer_rules import credit_receipt_refund, describe_wallet
-from nobleflow.protocol.identifiers import decode_receipt, encode_receipt
+from nobleflow.protocol.identifiers import encode_receipt
 from nobleflow.protocol.ledger import (
     CountResult,
     OperationError,
@@ -92,7 +93,7 @@ def refund_settlement(state: LedgerState, record: ReceiptRecord, *, is_undeliver
 
 
 def refund_undelivered(state: LedgerState, operation: RefundUndelivered) -> RefundResult:
-    record = state.receipts.get(decode_receipt(operation.receipt))
+    record = find_unexpired_receipt(state, operation.receipt)
     if record is None or record.wallet_id != operation.wallet_id:
         return RefundResult(is_reserved=False)
     _credit_undelivered_refund(state, record, has_router_failure=operation.has_router_failure)
@@ -103,7 +104,7 @@ def refund_receipt(state: LedgerState, operation: RefundReceipt) -> WalletInfo |
     """Return what is left of the charge, outside the budget."""
     wallet = state.wallets[operation.wallet_id]
     if (wallet.wallet_id, "receipt_refund", operation.receipt) not in state.transfers:
-        record = state.receipts.get(decode_receipt(operation.receipt))
+        record = find_unexpired_receipt(state, operation.receipt)
         if record is None or not record.is_accepted or record.wallet_id != wallet.wallet_id:
             return OperationError("not_found", f"the wallet has no receipt={operation.receipt!r} within retention")
         if record.state != "settled":
@@ -124,7 +125,8 @@ def get_refunded_amount(state: LedgerState, record: ReceiptRecord) -> int:
 
 def _select_group_rows(state: LedgerState, group: CallGroup) -> tuple[list[ReceiptRecord], list[int]]:
     """Return the settled attempts that count, the latest first, and the indexes of the retries that count."""
-    attempts = sorted(state.call_attempts.get(group, ()), key=attrgetter("wallet_sequence"), reverse=True)
+    attempts = [record for record in state.call_attempts.get(group, ()) if not is_receipt_expired(state, record)]
+    attempts.sort(key=attrgetter("wallet_sequence"), reverse=True)
     del attempts[MAX_GROUP_ROWS:]
     # Retries that precede these attempts were for earlier ones.
     start_time = attempts[-1].created_at or 0 if len(attempts) == MAX_GROUP_ROWS else 0

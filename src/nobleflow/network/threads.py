@@ -1,4 +1,4 @@
-"""An executor whose threads never delay the worker's exit."""
+"""An executor whose threads never delay the process's exit."""
 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -10,7 +10,7 @@ Result = TypeVar("Result")
 
 
 class DaemonExecutor(ThreadPoolExecutor):
-    """A name lookup or a file's hash cannot be cancelled, and both asyncio and Python join an ordinary pool."""
+    """A name lookup or a file operation cannot be cancelled, and both asyncio and Python join an ordinary pool."""
 
     def submit(
         self, function: Callable[Parameters, Result], /, *args: Parameters.args, **kwargs: Parameters.kwargs
