@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.audits import ModelAudit
+from nobleflow.protocol.generation import AUDITABLE, GRAMMAR, SIMULATED_MODEL, FingerprintParts
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import NEW_MODEL, settle_stream, start_stream
 
@@ -12,6 +13,13 @@ def apply_models(cluster, routers, *models):
     """The simulated API keeps its models, like one that has validated a request just before the change."""
     for router in routers:
         router.processes[0].core.apply_config(replace(cluster.config, models=models))
+
+
+def add_audits(cluster, routers):
+    models = (replace(SIMULATED_MODEL, audit=ModelAudit()),)
+    apply_models(cluster, routers, *models)
+    for router in routers:
+        router.processes[0].api_context.models = models
 
 
 def count_sessions(cluster):
@@ -89,3 +97,48 @@ def test_requests_that_were_validated_before_their_model_was_removed_are_refused
         cluster.advance_time(0.02)
 
     assert router.processes[0].core.metrics.refusal_counts == {"overloaded": 2}
+
+
+@pytest.mark.parametrize("has_registry_reloaded", [True, False])
+def test_worker_that_is_not_auditable_finishes_its_answer_when_its_model_gains_audits(has_registry_reloaded):
+    cluster, worker, client = start_busy_worker()
+    cluster.worker_capabilities = (AUDITABLE,)
+    new_worker = cluster.add_worker(router=cluster.routers[1])
+    cluster.advance_time(1.5)
+    add_audits(cluster, cluster.routers)
+    if not has_registry_reloaded:
+        apply_models(cluster, cluster.routers[:1], SIMULATED_MODEL)
+    new_client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+    settle_stream(cluster, new_client)
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 600, new_worker.worker_id: 5}
+    assert new_client.end == ("stop", 5) and len(worker.list_jobs()) == 1
+
+
+def test_audited_request_is_refused_beside_the_free_slot_of_a_worker_that_is_not_auditable():
+    cluster, worker, client = start_busy_worker()
+    add_audits(cluster, cluster.routers)
+    new_client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+
+    assert settle_stream(cluster, client) == {worker.worker_id: 600}
+    assert (new_client.receipt, new_client.error.code) == (None, "overloaded")
+    cluster.advance_time(5)
+    assert count_sessions(cluster) == [0, 0, 0]
+
+
+def test_changed_tool_prompts_apply_to_a_connected_worker():
+    def is_format_accepted(tool_prompts):
+        parts = FingerprintParts("", "", "", SIMULATED_MODEL.context_tokens, tool_prompts=tool_prompts)
+        apply_models(cluster, cluster.routers, replace(SIMULATED_MODEL, fingerprint_parts=parts))
+        cluster.advance_time(1)
+        client = cluster.open_stream(router=cluster.routers[1], api="chat", constraint="words", answer_length=5)
+        cluster.run_until(lambda: client.is_finished)
+        return client.error is None
+
+    cluster = SimulatedCluster().start(0)
+    cluster.worker_capabilities = (GRAMMAR,)
+    worker = cluster.add_worker(router=cluster.routers[0])
+    open_client = start_stream(cluster, 600)
+
+    assert list(map(is_format_accepted, ["", "other", ""])) == [True, False, True]
+    assert settle_stream(cluster, open_client) == {worker.worker_id: 610}

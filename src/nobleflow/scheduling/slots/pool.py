@@ -1,6 +1,6 @@
 """The workers of one version of a model that are connected to this process. Only this class writes its fields."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from math import ceil, inf
 from random import Random
 from statistics import median_low
@@ -124,6 +124,14 @@ class WorkerPool:
             pool.remove_worker(worker)
         self._row_indexes = None
         self._count_slots(worker, -1)
+
+    def set_worker_role(self, worker: WorkerState, capabilities: Collection[str], *, is_guest: bool) -> None:
+        self._count_slots(worker, -1)
+        worker.set_role(capabilities, is_guest=is_guest)
+        self._count_slots(worker, 1)
+        for pool in self.capable_pools.values():
+            pool.remove_worker(worker)
+            pool.add_worker(worker)
 
     def get_rows(self) -> WorkerRows:
         if self._row_indexes is None:

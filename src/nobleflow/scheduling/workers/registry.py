@@ -112,10 +112,8 @@ class WorkerRegistry:
         for pool in previous_pools:
             if pool not in pools:
                 pool.demand.clear()
-                for worker in pool.workers:
-                    self._guests.add_session(
-                        self.sessions[worker.worker_id], pool.model.name, pool.model.fingerprint, now
-                    )
+        for session in self.sessions.values():
+            self._assign_role(session, now)
         for pool in list(self._router_urls):
             if not (pool.workers or pool in pools or pool is self._guest_pool):
                 del self._router_urls[pool]
@@ -131,12 +129,26 @@ class WorkerRegistry:
             pool.key = key
             pool.demand.clear()  # Its streams withdraw it under the previous key.
             self._router_urls[pool] = RouterUrls(self._info, self._membership, key, self._random)
-        for session in self._guests.list_sessions(model):
-            if session.pool is pool:
-                self._guests.remove_session(session)
-            else:
-                self.move_worker(session, self._info.worker_url, now)
         return pool
+
+    def _assign_role(self, session: WorkerSession, now: float) -> None:
+        """Decide from the worker's `Hello` and the present models which jobs it may get."""
+        hello, worker = session.hello, session.worker
+        if check_model(hello, self._models):
+            self._add_guest(session, now)
+        elif session.pool.key != self._pool_keys[hello.model]:
+            self.move_worker(session, self._info.worker_url, now)
+        else:
+            previous_capabilities = set(worker.capabilities)
+            self._guests.remove_session(session)
+            session.pool.set_worker_role(worker, check_capabilities(hello, self._models).capabilities, is_guest=False)
+            if previous_capabilities.difference(worker.capabilities):
+                for job in [job for job in worker.jobs.values() if job.is_standby or not job.is_prepared]:
+                    session.preempt_job(job, now)  # Its stream may need the capability.
+
+    def _add_guest(self, session: WorkerSession, now: float) -> None:
+        session.pool.set_worker_role(session.worker, (), is_guest=True)
+        self._guests.add_session(session, session.hello.model, session.hello.model_fingerprint, now)
 
     # Connections.
 
@@ -155,11 +167,9 @@ class WorkerRegistry:
             self.close_session(previous_session, keeps_jobs=bool(hello.jobs))
         now = self._context.clock.monotonic()
         pool = self._guest_pool if model_rejection else self.pools[self._pool_keys[hello.model]]
-        hello = check_capabilities(hello, self._models)
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
         pool.add_worker(session.worker, now)
-        if model_rejection:
-            self._guests.add_session(session, hello.model, hello.model_fingerprint, now)
+        self._assign_role(session, now)
         if now < session.worker.history.quarantined_until:
             session.suspend_offers(session.worker.history.quarantined_until)
         self._send_welcome(session)
@@ -267,7 +277,8 @@ class WorkerRegistry:
             granted_id = message.granted_id if type(message) is RenewJob else 0
             self._context.leases.confirm_lease(job.lease, sender_id, granted_id, now)
             if type(message) is PrepareJob and message.is_auditable and not session.is_auditable:
-                self.close_session(session, keeps_jobs=False)  # It connected before its model had audits.
+                self._add_guest(session, now)  # The model had audits at the process that accepted the stream.
+                session.preempt_job(job, now)
             elif type(message) is PrepareJob:
                 session.prepare_job(job, sender_id, message, now)
             elif type(message) is ExtendJob:

@@ -77,6 +77,7 @@ class WorkerSession:
         history = context.histories.get_history(worker_id)
         self._context = context
         self.pool = pool
+        self.hello = msgspec.structs.replace(hello, jobs=[])
         self.connection = connection
         self.worker = WorkerState(worker_id, hello, history, connection.max_slots, row, now)
         self.jobs = JobTable(context, pool, self.worker, connection)

@@ -6,7 +6,7 @@ from random import Random
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.pool_load import matches_pool_key
-from nobleflow.protocol.generation import ModelConfig, compute_fingerprint_digest
+from nobleflow.protocol.generation import compute_fingerprint_digest
 from nobleflow.scheduling.trust.history import HistoryTable
 from nobleflow.scheduling.workers.evacuation import WorkerMover
 from nobleflow.scheduling.workers.session import WorkerSession
@@ -52,10 +52,6 @@ class UnservedModelWorkers:
 
     def remove_session(self, session: WorkerSession) -> None:
         self._guests.pop(session, None)
-
-    def list_sessions(self, model: ModelConfig) -> list[WorkerSession]:
-        key = model.name, model.compute_fingerprint_digest()
-        return [session for session, guest in self._guests.items() if (guest.model, guest.fingerprint_digest) == key]
 
     def check_sessions(self, sessions: Mapping[str, WorkerSession], now: float) -> list[WorkerSession]:
         """Move busy guests to routers that can offer their free slots. Return the idle ones, which must be closed."""

@@ -1,6 +1,7 @@
 """A connected worker as placement sees it: its slots, its prefill queue, its condition and its response time."""
 
 from bisect import insort
+from collections.abc import Collection
 from math import inf
 
 from nobleflow.cluster.pool_load import hash_worker_id
@@ -40,7 +41,10 @@ class WorkerState:
         self.history, row.recent_job_count = history, history.recent_job_count
         self.max_slots = max_slots
         """Of its credential."""
-        self.capabilities = [name for name in CAPABILITIES if name in hello.capabilities]
+        self.capabilities: list[str] = []
+        """Those that its model's entry accepts."""
+        self.is_guest = False
+        """It only finishes its jobs, because a new `Hello` would be rejected."""
         self.connected_at = now
         self.timed_out_at = now if hello.follows_timeout else -inf
         row.gaps_per_second = compute_burst_rate(history.gap_times, self.timed_out_at, now)
@@ -76,6 +80,11 @@ class WorkerState:
         self.is_overdue = self.has_given_notice = self.has_free_standby_slot = False
         self._withdrawn_at: dict[str, float] = {}
 
+    def set_role(self, capabilities: Collection[str], *, is_guest: bool) -> None:
+        """Only the pool calls it, because it keeps the sums."""
+        self.capabilities, self.is_guest = [name for name in CAPABILITIES if name in capabilities], is_guest
+        self.update_slot_counts()
+
     def detach_row(self, row: WorkerRow) -> None:
         self.row = self.estimates.row = row
 
@@ -89,7 +98,9 @@ class WorkerState:
 
     @property
     def is_usable(self) -> bool:
-        return not (self.is_silent or self.is_overdue or self.has_given_notice or self.backoff_until > -inf)
+        return not (
+            self.is_silent or self.is_overdue or self.has_given_notice or self.is_guest or self.backoff_until > -inf
+        )
 
     @property
     def decodes_quickly(self) -> bool:
@@ -130,7 +141,7 @@ class WorkerState:
         self.idle_slot_count = unused_count + min(origin_count, self.standby_slot_count) - self.standby_count
         promoted_count = min(origin_count - self.standby_count, self.standby_slot_count)
         self.free_slot_count = max(0, unused_count + promoted_count) if self.is_usable else 0
-        self.is_available = not self.is_silent if self.stream_count else self.is_usable
+        self.is_available = not (self.is_silent or self.is_guest) if self.stream_count else self.is_usable
         row = self.row
         row.slot_count, row.free_slot_count = self.slot_count, self.free_slot_count
         row.idle_slot_count, row.standby_count = self.idle_slot_count, self.standby_count
