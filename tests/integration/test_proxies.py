@@ -11,8 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
+import aiohttp
 import openai
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from yarl import URL
 
 from nobleflow.api.redirects import serve_weight
 from nobleflow.localcluster.system import require_privileges
@@ -185,6 +189,36 @@ async def test_haproxy_sends_repeats_to_other_routers_than_the_keys(haproxy: Bal
     assert len(first_indexes) == 1
     for headers in ({"Idempotency-Key": "a"}, {"X-Stainless-Retry-Count": "1"}):
         assert len({await haproxy.find_router_index(headers=headers) for _ in range(12)}) == 3
+
+
+async def test_haproxy_uses_live_routers_while_none_is_ready_and_hides_private_routes(
+    tmp_path: Path, allocate_port: Callable[..., int]
+) -> None:
+    async def answer_request(request: web.BaseRequest) -> web.Response:
+        return web.Response(status=503 if request.path == "/readyz" else 200)
+
+    async def fetch_status(path: str) -> int:
+        async with session.get(URL(f"http://127.0.0.1:{port}{path}", encoded=True)) as response:
+            return response.status
+
+    async def are_ready_backends_down() -> bool:
+        async with session.get(f"http://127.0.0.1:{statistics_port}/;csv") as response:
+            rows = [line.split(",") for line in (await response.text()).splitlines()]
+        return {row[17] for row in rows if row[0] in ("clients", "workers")} == {"DOWN"}
+
+    port, statistics_port, config_file = allocate_port(), allocate_port(), tmp_path / "haproxy.cfg"
+    async with RawTestServer(answer_request) as router, aiohttp.ClientSession() as session:
+        config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200")
+        config = re.sub(r" check-ssl| ssl verify .*| ssl crt .*| agent-check .*", "", config)
+        config = re.sub(r"router-\d.example.com:.*", f"127.0.0.1:{router.port}", config)
+        config += f"listen statistics\n    bind 127.0.0.1:{statistics_port}\n    stats uri /\n"
+        config_file.write_text(config.replace(":443", f"127.0.0.1:{port}"))
+        async with run_proxy(statistics_port, "/usr/sbin/haproxy", "-db", "-f", config_file):
+            await wait_until(are_ready_backends_down, 30)
+
+            assert [await fetch_status(path) for path in ("/v1/streams/receipt", "/v1/worker")] == [200, 200]
+            for path in ("/admin/streams/%zz", "/management/v1/wallets/%zz", "/metrics%", "/%61dmin/status"):
+                assert await fetch_status(path) == 404, path
 
 
 def build_haproxy_config(router_port: int) -> str:
