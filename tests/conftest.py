@@ -12,6 +12,7 @@ from typing import Any
 import hypothesis
 import pytest
 
+from nobleflow.client.background_reports import get_unfinished_reports
 from nobleflow.localcluster import ClusterConfig, LocalCluster, PortAllocator, PrivilegeError
 from nobleflow.localcluster.incidents import UnplannedExit
 
@@ -50,6 +51,14 @@ def pytest_runtest_call() -> Iterator[None]:
         if os.environ.get("CI"):
             raise
         pytest.skip(str(error))
+
+
+@pytest.fixture(autouse=True)
+def cancel_close_reports() -> Iterator[None]:
+    """They outlive their clients, and would reach a later test's server on the same port."""
+    yield
+    for report in get_unfinished_reports(os.getpid()).copy():
+        report.cancel()
 
 
 @pytest.fixture

@@ -1,18 +1,16 @@
 // A fetch for OpenAI clients whose requests continue on another router when theirs fails. See docs/openai.md.
 
-import { createRouterPool, Failover, generateKey, HedgedReader, RESPONSE_TIMEOUT_MS } from "./nobleflow.js";
+import { createRouterPool, Failover, generateKey, HedgedReader, isFinalReportStatus, RESPONSE_TIMEOUT_MS, runAfterDelayOrAtExit, sendCloseReport } from "./nobleflow.js";
 
 // A request that does not stream is silent until its end, like a paused router. After this it also goes elsewhere.
 const WHOLE_ANSWER_HEDGE_MS = 10000;
 // The SDK waits at most 8 s before it repeats a call that got no response.
 const FAILED_CALL_RETENTION_MS = 10000;
-const REPORT_BACKOFF_MS = 1000;
-const EXIT_TIMEOUT_MS = 1000;
-// An unanswered report then also goes to the next router, so that several fit in EXIT_TIMEOUT_MS.
-const REPORT_HEDGE_MS = 250;
 // It finds the last route in a path. The base URL may have one too, and the SDK escapes the slashes of an id.
 const ROUTE_PATTERN = /.*(\/(chat\/completions|responses|models)(\/.*)?)$/;
 const RESUMABLE_ERROR_CODES = ["unavailable", "concurrency_limit"];
+// The repeat of an accepted request never gets these.
+const WALLET_LIMIT_CODES = ["concurrency_limit", "rate_limit_exceeded"];
 const LAST_EVENT_TYPES = ["response.completed", "response.incomplete"];
 // All that a caller gets if it resumes after the last event.
 const END_COMMENT = ": end";
@@ -25,20 +23,6 @@ export function createFetch(options) {
     const request = new Request(input, init);
     return new Call(pool, request, await request.text(), { redirect: request.redirect, signal: input.signal, ...init }).getResponse();
   };
-}
-
-const exitCallbacks = new Set();
-const runExitCallbacks = () => exitCallbacks.forEach((callback) => callback(true));
-
-/** Does not keep Node.js running. If the program has nothing left to do, `callback` runs early, with `isExiting`. */
-function runAfterDelayOrAtExit(callback, delayMs) {
-  const runOnce = (isExiting = false) => {
-    if (exitCallbacks.delete(runOnce)) callback(isExiting);
-    if (!exitCallbacks.size) globalThis.process?.off?.("beforeExit", runExitCallbacks);
-  };
-  if (!exitCallbacks.size) globalThis.process?.on?.("beforeExit", runExitCallbacks);
-  exitCallbacks.add(runOnce);
-  setTimeout(runOnce, delayMs).unref?.();
 }
 
 /** Tells the SDK's retry how the call that it repeats has failed. Identical calls are interchangeable. */
@@ -188,7 +172,16 @@ class Call {
     const headers = new Headers([...this.#headers, ...Object.entries(redirectHeaders)]);
     const init = { ...this.#init, method, headers, body };
     const countFinalError = () => this.#finalErrorCount++;
-    return new Attempt(this.#pool, url, init, timeoutMs, this.#isStreaming, countFinalError);
+    return new Attempt(this.#pool, url, init, timeoutMs, this.#isStreaming, countFinalError, this.#hidesEarlierOutcome);
+  };
+
+  /**
+   * Whether a refusal came before the key's lookup, although no close report would end an earlier attempt.
+   * The SDK would repeat the call with a new key, and start a second stream.
+   */
+  #hidesEarlierOutcome = (status, code) => {
+    const isBeforeLookup = [408, 429].includes(status) && !WALLET_LIMIT_CODES.includes(code);
+    return isBeforeLookup && this.#ownsKey && !this.#cancelsOnClose && this.#attemptCount > this.#finalErrorCount + 1;
   };
 
   async *#readEvents() {
@@ -285,28 +278,9 @@ class Call {
     }
   }
 
-  /** Tries each router once. If none answers, repeats that in the background until `deadline`, or once more at exit. */
-  async #sendReport(path, isExiting = false, deadline = performance.now() + this.#pool.retryTimeoutMs, delayMs = REPORT_BACKOFF_MS) {
-    const { urls, idleTimeoutMs } = this.#pool;
-    const isAnswered = await this.#sendReportRound(path, isExiting ? EXIT_TIMEOUT_MS : urls.length * REPORT_HEDGE_MS + idleTimeoutMs);
-    if (isAnswered || isExiting || performance.now() + delayMs >= deadline) return;
-    runAfterDelayOrAtExit((isLastRound) => this.#sendReport(path, isLastRound, deadline, delayMs + REPORT_BACKOFF_MS), delayMs);
-  }
-
-  /** Returns whether a router has answered. A slow request stays open beside the next router's. */
-  async #sendReportRound(path, timeoutMs) {
-    const [urls, controller, results] = [this.#listReportUrls(path), new AbortController(), []];
-    const timers = [setTimeout(() => controller.abort(), timeoutMs)];
-    for (const url of urls) {
-      if (controller.signal.aborted) break;
-      const result = this.#postReport(url, this.#headers, controller.signal);
-      results.push(result);
-      const delay = new Promise((resolve) => timers.push(setTimeout(resolve, REPORT_HEDGE_MS)));
-      await Promise.race([result.then((isAnswered) => isAnswered && controller.abort()), delay]);
-    }
-    const isAnswered = (await Promise.all(results)).includes(true);
-    timers.forEach((timer) => clearTimeout(timer));
-    return isAnswered;
+  #sendReport(path, isExiting = false) {
+    const postReport = (url, signal) => this.#postReport(url, this.#headers, signal);
+    return sendCloseReport(this.#listReportUrls(path), postReport, this.#pool.idleTimeoutMs, isExiting);
   }
 
   #listReportUrls(path) {
@@ -317,7 +291,7 @@ class Call {
   async #postReport(url, headers, signal) {
     const response = await this.#pool.fetch(url, { ...this.#init, method: "POST", headers, body: null, signal }).catch(() => null);
     response?.body?.cancel().catch(() => null);
-    return response !== null && response.status < 500 && response.status !== 429;
+    return isFinalReportStatus(response?.status);
   }
 }
 
@@ -338,7 +312,7 @@ class Attempt {
     this.#controller.abort(reason);
   }
 
-  async *#readValues(pool, url, init, timeoutMs, isResuming, countFinalError) {
+  async *#readValues(pool, url, init, timeoutMs, isResuming, countFinalError, hidesEarlierOutcome) {
     const request = pool.fetch(url, { ...init, signal: this.#controller.signal });
     const response = await this.#waitFor(request, timeoutMs);
     if (!isEventStream(response)) {
@@ -346,9 +320,10 @@ class Attempt {
       const body = await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
       const isRetryable = (status >= 500 && headers.get("X-Should-Retry") !== "false") || (isResuming && status === 429);
       const message = `status=${status} with body=${body.slice(0, 400)}`;
-      if (isRetryable) {
-        const { code, router_urls: routerUrls } = parseFields(body)?.error ?? {};
-        if (code === "redirected") countFinalError();
+      const { code, router_urls: routerUrls } = parseFields(body)?.error ?? {};
+      const isOutcomeHidden = hidesEarlierOutcome(status, code);
+      if (isRetryable || isOutcomeHidden) {
+        if (code === "redirected" || isOutcomeHidden) countFinalError();
         throw Object.assign(new TypeError(message), { retryableStatus: status, routerUrls });
       }
       if (status >= 400) countFinalError();

@@ -27,6 +27,12 @@ const MIN_BOUNDED_LOAD = 32;
 const TYPICAL_STREAM_MS = 15000;
 const DETOUR_MS = 600000;
 const HEDGE_BUDGET_PER_OPERATION = 0.1;
+// The routers' default resume window, after which they release the reservation themselves.
+const REPORT_TIMEOUT_MS = 300000;
+const REPORT_BACKOFF_MS = 1000;
+const EXIT_TIMEOUT_MS = 1000;
+// An unanswered report then also goes to the next router, so that several fit in EXIT_TIMEOUT_MS.
+const REPORT_HEDGE_MS = 250;
 
 export class NobleflowError extends Error {
   name = this.constructor.name;
@@ -75,7 +81,9 @@ export class NobleflowClient {
 
   /** Returns the tokens that follow the offset `after`, or all of them. */
   resumeStream(receipt, { after, signal } = {}) {
-    return new Stream(this.#pool, { receipt, nextOffset: (after ?? -1) + 1, signal });
+    const nextOffset = Number(after ?? -1) + 1;
+    if (after === "" || !Number.isInteger(nextOffset) || nextOffset < 0) throw new TypeError(`after=${after} must be a token's offset`);
+    return new Stream(this.#pool, { receipt, nextOffset, signal });
   }
 
   /** Ends the stream unless it has ended, and returns its end marker. */
@@ -134,6 +142,7 @@ export class NobleflowClient {
  * An asynchronous iterable of `{offset, token_ids, texts, text}`. It ends only at the done marker; every other outcome
  * throws. Leaving the loop or aborting `signal` disconnects, which pauses billing but does not cancel the stream.
  * An abort with neither a receipt nor the caller's own idempotency key does cancel it, because nothing could resume it.
+ * So does dropping it, or the program's end. A read throws while another is in progress.
  */
 class Stream {
   resumeToken = null;
@@ -148,8 +157,11 @@ class Stream {
   #idempotencyKey;
   // Null for the caller's own key, which an earlier call may have sent.
   #attemptCount;
-  // A request with a generated key has been sent, and its close has not been reported.
-  #mayBeAccepted = false;
+  #closeReport;
+  #hasGeneratedKey;
+  #isReading = false;
+  // That of the latest read.
+  #generator = null;
   #onAccept;
   #receivedCount;
   // What `readText` had read before it threw.
@@ -163,6 +175,8 @@ class Stream {
     this.#body = body;
     this.#idempotencyKey = idempotencyKey ?? generateKey();
     this.#attemptCount = this.#idempotencyKey === idempotencyKey ? attemptIndex : 0;
+    this.#hasGeneratedKey = this.#idempotencyKey !== idempotencyKey;
+    this.#closeReport = new CloseReport(this.#failover, this.#idempotencyKey, this.#attemptCount > 0);
     this.#onAccept = onAccept;
   }
 
@@ -181,41 +195,58 @@ class Stream {
   }
 
   async *[Symbol.asyncIterator]() {
-    while (this.#unreturnedTokens.length) yield this.#unreturnedTokens.shift();
-    while (!this.done) {
-      try {
-        yield* this.#readConnection();
-      } catch (error) {
-        if (this.#failover.signal?.aborted && this.receipt === null && this.#mayBeAccepted) this.#reportClose();
-        await handleFailure(this.#failover, error);
-        this.#failureCount += 1;
+    const generator = await this.#startRead();
+    try {
+      for await (const tokens of generator) {
+        this.#isReading = false;
+        yield tokens;
+        if (this.#generator !== generator) throw new NobleflowError("a later read has continued this stream");
+        this.#isReading = true;
       }
-    }
-  }
-
-  /** Tries each router once, in the background. */
-  async #reportClose() {
-    this.#mayBeAccepted = false;
-    const { pool } = this.#failover;
-    const options = buildCloseOptions(this.#idempotencyKey);
-    for (const routerUrl of new Set([this.routerUrl, ...pool.urls])) {
-      const attempt = new Attempt({ pool }, routerUrl, "/v1/streams/close", options, pool.idleTimeoutMs);
-      const { status } = await attempt.sendRequest().catch((error) => error);
-      attempt.abort();
-      if (status < 500) return;
+    } finally {
+      if (this.#generator === generator) this.#isReading = false;
     }
   }
 
   /** Returns the rest of the answer, including what an earlier call had read before it threw. */
   async readText() {
-    const batches = [];
+    const [generator, batches] = [await this.#startRead(), []];
     try {
-      for await (const tokens of this) batches.push(tokens);
+      for await (const tokens of generator) batches.push(tokens);
     } catch (error) {
       this.#unreturnedTokens = batches;
       throw error;
+    } finally {
+      this.#isReading = false;
     }
     return batches.map((tokens) => tokens.text).join("");
+  }
+
+  /** Ends an earlier iteration that is suspended, since two would each get a part of the tokens. */
+  async #startRead() {
+    if (this.#isReading) throw new NobleflowError("another read of this stream is in progress");
+    const previousGenerator = this.#generator;
+    [this.#isReading, this.#generator] = [true, this.#readTokens()];
+    await previousGenerator?.return();
+    return this.#generator;
+  }
+
+  async *#readTokens() {
+    while (this.#unreturnedTokens.length) yield this.#unreturnedTokens.shift();
+    try {
+      while (!this.done) {
+        try {
+          yield* this.#readConnection();
+        } catch (error) {
+          await handleFailure(this.#failover, error);
+          this.#failureCount += 1;
+        }
+      }
+    } finally {
+      if (this.#failover.signal?.aborted) this.#closeReport.sendReport();
+      // With a key of its own, the caller may continue the request in another stream.
+      else if (this.#hasGeneratedKey) this.#closeReport.sendWhenAbandoned(this);
+    }
   }
 
   async *#readConnection() {
@@ -247,9 +278,10 @@ class Stream {
       const headers = { "Content-Type": "application/json", "Idempotency-Key": this.#idempotencyKey };
       Object.assign(headers, failover.takeRedirectHeaders());
       if (this.#attemptCount !== null) headers["Nobleflow-Attempt"] = this.#attemptCount++;
-      this.#mayBeAccepted ||= this.#attemptCount !== null && !failover.signal?.aborted;
       const options = { method: "POST", headers, body: this.#body };
-      return new EventAttempt(failover, routerUrl, "/v1/streams", options, failover.responseTimeoutMs);
+      const attempt = new EventAttempt(failover, routerUrl, "/v1/streams", options, failover.responseTimeoutMs);
+      if (this.#attemptCount !== null && !failover.signal?.aborted) this.#closeReport.outcomes.push(attempt.outcome);
+      return attempt;
     }
     const path = `/v1/streams/${encodeURIComponent(this.receipt)}?after=${this.#receivedCount - 1}`;
     return new EventAttempt(failover, routerUrl, path, {}, failover.pool.idleTimeoutMs);
@@ -266,6 +298,7 @@ class Stream {
         return null;
       case "accepted":
         this.receipt = data.receipt;
+        this.#closeReport.discardReport();
         this.resumeToken = data.resume_token;
         this.serviceTier = data.service_tier ?? null;
         this.#failover.recordProgress();
@@ -295,6 +328,58 @@ class Stream {
   }
 }
 
+const droppedStreams = new FinalizationRegistry((closeReport) => closeReport.sendReport());
+
+/** The close report of a native request that has no receipt. It does not refer to its stream. */
+class CloseReport {
+  // Those of the attempts. An attempt itself refers to the stream, through the stack of its abort's reason.
+  outcomes;
+  #failover;
+  #idempotencyKey;
+
+  constructor(failover, idempotencyKey, wasSent) {
+    this.outcomes = wasSent ? [{ isRejected: false }] : [];
+    this.#failover = failover;
+    this.#idempotencyKey = idempotencyKey;
+  }
+
+  get #mayBeAccepted() {
+    return this.outcomes.some((outcome) => !outcome.isRejected);
+  }
+
+  /** After a failed read, the application may read `stream` again until it aborts, drops it or exits. */
+  sendWhenAbandoned(stream) {
+    if (!this.#mayBeAccepted) return;
+    this.#failover.signal?.addEventListener("abort", this.#handleAbort);
+    addExitCallback(this.sendReport);
+    droppedStreams.register(stream, this, this);
+  }
+
+  discardReport() {
+    this.outcomes = [];
+    this.#failover.signal?.removeEventListener("abort", this.#handleAbort);
+    removeExitCallback(this.sendReport);
+    droppedStreams.unregister(this);
+  }
+
+  sendReport = (isExiting = false) => {
+    const { pool, routerUrl } = this.#failover;
+    const mayBeAccepted = this.#mayBeAccepted;
+    this.discardReport();
+    if (mayBeAccepted) sendCloseReport([...new Set([routerUrl, ...pool.urls])], this.#postReport, pool.idleTimeoutMs, isExiting);
+  };
+
+  #handleAbort = () => this.sendReport();
+
+  #postReport = async (routerUrl, signal) => {
+    const { pool } = this.#failover;
+    const attempt = new Attempt({ pool, signal }, routerUrl, "/v1/streams/close", buildCloseOptions(this.#idempotencyKey), pool.idleTimeoutMs);
+    const response = await attempt.sendRequest().catch((error) => error);
+    attempt.abort();
+    return isFinalReportStatus(response?.status);
+  };
+}
+
 function buildCloseOptions(idempotencyKey) {
   return { method: "POST", headers: { "Idempotency-Key": idempotencyKey, "Nobleflow-Attempt": "0" } };
 }
@@ -302,7 +387,7 @@ function buildCloseOptions(idempotencyKey) {
 /** Moves to the next router, after any backoff. Throws if `error` is final or the time is up. */
 async function handleFailure(failover, error) {
   failover.signal?.throwIfAborted();
-  const isOverloaded = error.code === "overloaded";
+  const isOverloaded = error.code === "overloaded" || (error.status === 429 && error.code === "http_error");
   if (error instanceof NobleflowError && !(error.status >= 500 || isOverloaded)) throw error;
   if (await failover.selectNextRouter(error.routerUrls, error.status, error.retryAfterMs)) return;
   if (isOverloaded) throw error;
@@ -311,6 +396,62 @@ async function handleFailure(failover, error) {
 }
 
 // The exports that nobleflow.d.ts does not declare are for fetch.js.
+
+const exitCallbacks = new Set();
+const runExitCallbacks = () => exitCallbacks.forEach((callback) => callback(true));
+
+function addExitCallback(callback) {
+  if (!exitCallbacks.size) globalThis.process?.on?.("beforeExit", runExitCallbacks);
+  exitCallbacks.add(callback);
+}
+
+/** Returns whether `callback` was registered. */
+function removeExitCallback(callback) {
+  const wasRegistered = exitCallbacks.delete(callback);
+  if (wasRegistered && !exitCallbacks.size) globalThis.process?.off?.("beforeExit", runExitCallbacks);
+  return wasRegistered;
+}
+
+/** Does not keep Node.js running. If the program has nothing left to do, `callback` runs early, with `isExiting`. */
+export function runAfterDelayOrAtExit(callback, delayMs) {
+  const runOnce = (isExiting = false) => removeExitCallback(runOnce) && callback(isExiting);
+  addExitCallback(runOnce);
+  setTimeout(runOnce, delayMs).unref?.();
+}
+
+export function isFinalReportStatus(status) {
+  return status < 500 && status !== 408 && status !== 429;
+}
+
+/**
+ * Calls `postReport` for each of `urls` until it returns true. If it never does, repeats that in the background for
+ * REPORT_TIMEOUT_MS, or once more at exit. See journal/close-report-delivery.md.
+ */
+export function sendCloseReport(urls, postReport, idleTimeoutMs, isExiting) {
+  const deadline = performance.now() + REPORT_TIMEOUT_MS;
+  const sendRounds = async (isLastRound, delayMs) => {
+    const isAnswered = await sendReportRound(urls, postReport, isLastRound ? EXIT_TIMEOUT_MS : urls.length * REPORT_HEDGE_MS + idleTimeoutMs);
+    if (isAnswered || isLastRound || performance.now() >= deadline) return;
+    runAfterDelayOrAtExit((isAtExit) => sendRounds(isAtExit, delayMs + REPORT_BACKOFF_MS), delayMs);
+  };
+  return sendRounds(isExiting, REPORT_BACKOFF_MS);
+}
+
+/** Returns whether a router has answered. A slow request stays open beside the next router's. */
+async function sendReportRound(urls, postReport, timeoutMs) {
+  const [controller, results] = [new AbortController(), []];
+  const timers = [setTimeout(() => controller.abort(), timeoutMs)];
+  for (const url of urls) {
+    if (controller.signal.aborted) break;
+    const result = postReport(url, controller.signal);
+    results.push(result);
+    const delay = new Promise((resolve) => timers.push(setTimeout(resolve, REPORT_HEDGE_MS)));
+    await Promise.race([result.then((isAnswered) => isAnswered && controller.abort()), delay]);
+  }
+  const isAnswered = (await Promise.all(results)).includes(true);
+  timers.forEach((timer) => clearTimeout(timer));
+  return isAnswered;
+}
 
 /** Returns what the operations of one client share. */
 export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutMs = 3000, retryTimeoutMs = 60000, routerChoice = "order" }) {
@@ -673,6 +814,8 @@ function startRead(attempt, routerUrl) {
 
 /** One HTTP request. Each wait has its own timeout, so time spent in the caller's loop does not count. */
 class Attempt {
+  /** The router refused or redirected the request. After any other 503, its stream may still be accepted. */
+  outcome = { isRejected: false };
   #controller = new AbortController();
   #routerUrl;
   #path;
@@ -704,6 +847,7 @@ class Attempt {
     const document = await this.waitFor(response.json(), this.#responseTimeoutMs).catch(() => null);
     const fallback = { code: "http_error", message: `status=${response.status}, probably from a proxy` };
     const error = new ApiError(response.status, document?.error?.code ? document.error : fallback);
+    this.outcome.isRejected = error.status < 500 || error.code === "redirected";
     throw Object.assign(error, { retryAfterMs: 1000 * Number(response.headers.get("Retry-After")) || 0 });
   }
 

@@ -1,6 +1,6 @@
 # interruptions-2: a program that exits without closing its native client sends no close report
 
-Status: documented limit
+Status: fixed
 
 **Found by** an independent tester of the fixes to routers and clients (a model).
 
@@ -9,9 +9,10 @@ reserved in 1 of 3 runs. With the client closed, they did in 0 of 18.
 
 **Cause.** Closing a stream only starts its report. Unlike the transport, the native client has no exit handler.
 
-**Fix.** None was tried. Waiting for the report would delay each such close by up to 1 s in an outage.
+**Fix.** Release 0.6.0 only documented it. An exit handler waits up to 1 s for reports, and starts those of streams that the main thread has left open.
+See [the design](../close-report-delivery.md).
 
-**Test.** Without a report, a router sees a disconnect, and the resume window applies. [The guarantees](../../docs/guarantees.md#a-caller-that-may-have-its-receipt-keeps-its-reservation) say so.
-`test_program_exits_after_closing_its_native_stream_but_not_its_client` in `tests/integration/test_unreported_closes.py` checks it on real processes.
+**Test.** `test_python_program_reports_at_its_exit_without_closing_its_client`, and on real processes
+`test_program_that_exits_without_closing_its_native_client_is_refunded`.
 
-**Cost.** None. The credits are released after 5 minutes.
+**Cost.** Such a program ends up to 1 s later in an outage.

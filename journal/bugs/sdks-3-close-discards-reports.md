@@ -1,6 +1,6 @@
 # sdks-3: closing a Python client discards a report that is unanswered after 1 s
 
-Status: documented limit
+Status: fixed
 
 **Found by** an independent tester of the clients (a model).
 
@@ -9,10 +9,9 @@ Status: documented limit
 
 **Cause.** `_finish_reports` discards the reports after its timeout, and the manual promised retries until the retry timeout.
 
-**Fix.** None was built, and the manual now states the limit. A close that waited for the retry timeout would block a program's exit for a
-minute. Reports that continue afterwards need a connection pool that outlives the closed client.
+**Fix.** Release 0.6.0 only documented it. An unanswered report continues in a shared thread, with connections of its own.
+See [the design](../close-report-delivery.md).
 
-**Test.** Without a report, a router sees a disconnect, and the resume window applies. [The guarantees](../../docs/guarantees.md#a-caller-that-may-have-its-receipt-keeps-its-reservation) say so.
-`test_client_closes_without_an_answer_to_its_report` in `tests/integration/test_unreported_closes.py` checks it on real processes.
+**Test.** `test_report_outlives_the_retry_timeout_its_client_and_its_event_loop`.
 
-**Cost.** None. The credits are released after 5 minutes.
+**Cost.** The program's exit waits up to 1 s more in an outage.

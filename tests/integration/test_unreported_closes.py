@@ -16,7 +16,7 @@ MAX_TOKENS = 20_000
 ROUTER_OPTIONS = {"resume_window_seconds": 5}
 
 PROGRAM = f"""
-import asyncio, os, sys
+import asyncio, sys
 from nobleflow.client import AsyncClient
 url, api_key, model = sys.argv[1:]
 async def abandon_stream():
@@ -28,7 +28,6 @@ async def abandon_stream():
     read.cancel()
     await asyncio.wait([read])
     await stream.aclose()
-    os._exit(0)
 asyncio.run(abandon_stream())
 """
 
@@ -75,8 +74,8 @@ async def test_client_closes_without_an_answer_to_its_report(start_probe: ProbeF
         await verify_abandoned_stream(probe, receipt)
 
 
-async def test_program_exits_after_closing_its_native_stream_but_not_its_client(start_probe: ProbeFactory) -> None:
-    probe = await start_probe(worker_count=2, router_options=ROUTER_OPTIONS)
+async def test_program_that_exits_without_closing_its_native_client_is_refunded(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=2)
     async with start_discarding_proxy(probe.cluster) as proxy_url:
         command = sys.executable, "-c", PROGRAM, proxy_url, probe.wallet.api_key, probe.cluster.model
         process = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.PIPE)
@@ -86,4 +85,5 @@ async def test_program_exits_after_closing_its_native_stream_but_not_its_client(
             await process.communicate(b"\n")
         assert process.returncode == 0
 
-        await verify_abandoned_stream(probe, receipt)
+        document = await probe.wait_for_settlement(receipt)
+        assert document["refunded"] == document["charged"] > 0

@@ -7,10 +7,9 @@ from collections.abc import Sequence
 from typing import Self, TypeVar, Unpack
 from urllib.parse import quote
 
-import aiohttp
 import msgspec
 
-from nobleflow.client.attempts import Request, fetch_document
+from nobleflow.client.attempts import Request, create_session, fetch_document
 from nobleflow.client.close_reports import CloseReports
 from nobleflow.client.failover import (
     DEFAULT_HEDGE_AFTER_SECONDS,
@@ -19,7 +18,6 @@ from nobleflow.client.failover import (
     RouterChoice,
     RouterPool,
 )
-from nobleflow.client.inherited_sockets import create_socket
 from nobleflow.client.stream import AsyncStream
 from nobleflow.protocol.client_api import (
     AnswerMessage,
@@ -66,13 +64,9 @@ class AsyncClient:
         )
         if not (api_key.isascii() and api_key.isprintable()):
             raise ValueError("api_key must consist of printable ASCII characters")
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True, socket_factory=create_socket),
-            headers={"Authorization": f"Bearer {api_key}"},
-            timeout=aiohttp.ClientTimeout(total=None),
-        )
+        self._session = create_session(api_key, ssl_context)
         self._streams: weakref.WeakSet[AsyncStream] = weakref.WeakSet()
-        self._close_reports = CloseReports(self._session, self._pool)
+        self._close_reports = CloseReports(self._pool, ssl_context)
 
     async def __aenter__(self) -> Self:
         return self

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from functools import partial
@@ -14,6 +15,7 @@ from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.events import EventParser
 from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader, ValueT
+from nobleflow.client.inherited_sockets import create_socket
 from nobleflow.protocol.client_api import ErrorDocument
 from nobleflow.protocol.errors import LEDGER_OVERLOAD_MESSAGE, REDIRECT_CODE
 
@@ -42,7 +44,7 @@ class _NativeAttempt(ABC, Generic[ValueT]):
         self._router_url = router_url
         self._response: aiohttp.ClientResponse | None = None
         self.is_rejected = False
-        """The router shed the request. After any other 503, its stream may still be accepted."""
+        """The router refused or shed the request. After any other 503, its stream may still be accepted."""
 
     async def read(self) -> ValueT:
         response = self._response or await self._send_request()
@@ -52,7 +54,7 @@ class _NativeAttempt(ABC, Generic[ValueT]):
                 retry_after = response.headers.get("Retry-After", "")
                 error.retry_after_seconds = int(retry_after[:9]) if retry_after.isdecimal() else 0
                 is_shed = error.code == REDIRECT_CODE or error.message == LEDGER_OVERLOAD_MESSAGE
-                self.is_rejected = error.status == 429 or is_shed
+                self.is_rejected = error.status < 500 or is_shed
                 raise error
             return await self._read_body(response)
 
@@ -92,6 +94,14 @@ class EventAttempt(_NativeAttempt[list[tuple[bytes, bytes]]]):
         raise ConnectionResetError("the response ended without an end marker")
 
 
+def create_session(api_key: str, ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True, socket_factory=create_socket),
+        headers={"Authorization": f"Bearer {api_key}"},
+        timeout=aiohttp.ClientTimeout(total=None),
+    )
+
+
 async def fetch_document(
     session: aiohttp.ClientSession, pool: RouterPool, request: Request, hedge_after_seconds: float | None
 ) -> bytes:
@@ -114,7 +124,8 @@ async def handle_failure(failover: Failover, error: Exception) -> None:
     status = retry_after_seconds = 0
     if isinstance(error, ApiError):
         status, retry_after_seconds = error.status, error.retry_after_seconds
-        if status < 500 and error.code != "overloaded":
+        is_overloaded = error.code == "overloaded" or (status, error.code) == (429, "http_error")
+        if status < 500 and not is_overloaded:
             raise error
         failover.suggested_urls = error.router_urls or failover.suggested_urls
     if (delay_seconds := failover.select_next_router(status, retry_after_seconds)) is not None:

@@ -1,43 +1,82 @@
 """Releases the reservation of a stream that nobody can resume: it has no receipt, and its key was generated."""
 
-import asyncio
-import contextlib
+import os
+import ssl
+import threading
+import weakref
+from dataclasses import dataclass, field
 from functools import partial
 
-import aiohttp
-
-from nobleflow.client.attempts import EventAttempt, Request, fetch_document
-from nobleflow.client.errors import NobleflowError
+from nobleflow.client.attempts import EventAttempt, Request, create_session, fetch_document
+from nobleflow.client.background_reports import BackgroundReport, exit_callbacks, finish_reports, register_exit_handler
+from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.failover import RouterPool
 
 _HEDGE_AFTER_SECONDS = 0.25
-_REPORT_TIMEOUT_SECONDS = 10.0
-_EXIT_TIMEOUT_SECONDS = 1.0
+
+_instances: weakref.WeakSet["CloseReports"] = weakref.WeakSet()
+
+
+@dataclass
+class _UnansweredRequest:
+    attempts: list[EventAttempt] = field(default_factory=list)
+    reading_thread_id: int | None = None
 
 
 class CloseReports:
-    def __init__(self, session: aiohttp.ClientSession, pool: RouterPool) -> None:
-        self._fetch_document = partial(fetch_document, session, pool)
-        self.attempts_by_key: dict[str, list[EventAttempt]] = {}
-        """For the generated idempotency keys that were sent, and got neither a receipt nor a final refusal."""
-        self._tasks: set[asyncio.Task[None]] = set()
+    def __init__(self, pool: RouterPool, ssl_context: ssl.SSLContext | None) -> None:
+        self._pool = pool
+        self._ssl_context = ssl_context
+        self._pid = os.getpid()
+        self._requests: dict[str, _UnansweredRequest] = {}
+        """By the generated idempotency keys that were sent, and got no receipt."""
+        self._reports: weakref.WeakSet[BackgroundReport] = weakref.WeakSet()
+        _instances.add(self)
+        register_exit_handler(self._pid)
+
+    def record_attempt(self, key: str, attempt: EventAttempt, reading_thread_id: int | None) -> None:
+        request = self._requests.setdefault(key, _UnansweredRequest())
+        request.attempts.append(attempt)
+        request.reading_thread_id = reading_thread_id
+
+    def record_receipt(self, key: str) -> None:
+        self._requests.pop(key, None)
 
     def start_report(self, key: str) -> None:
         """A report costs a lookup in the ledger, whose overload may be what has rejected all attempts."""
-        if not all(attempt.is_rejected for attempt in self.attempts_by_key.pop(key, ())):
-            task = asyncio.create_task(self._send_report(key))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+        request = self._requests.pop(key, None)
+        if request and self._pid == os.getpid() and not all(attempt.is_rejected for attempt in request.attempts):
+            self._reports.add(BackgroundReport(partial(self._send_report, key)))
 
     async def finish_reports(self) -> None:
-        for key in list(self.attempts_by_key):
+        for key in list(self._requests):
             self.start_report(key)
-        if self._tasks:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(asyncio.gather(*self._tasks, return_exceptions=True), _EXIT_TIMEOUT_SECONDS)
+        await finish_reports(set(self._reports))
 
-    async def _send_report(self, key: str) -> None:
+    def start_main_thread_reports(self) -> None:
+        """A thread that outlives the main one may still read its stream."""
+        for key, request in self._requests.copy().items():
+            if request.reading_thread_id == threading.main_thread().ident:
+                self.start_report(key)
+
+    async def _send_report(self, key: str) -> bool:
+        """Try each router once. Return whether one has given a final answer."""
         request = Request("POST", "/v1/streams/close", headers={"Idempotency-Key": key, "Nobleflow-Attempt": "0"})
-        with contextlib.suppress(NobleflowError, TimeoutError):
-            async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS):
-                await self._fetch_document(request, _HEDGE_AFTER_SECONDS)
+        urls = [self._pool.preferred_url, *self._pool.urls]
+        pool = RouterPool(urls, _HEDGE_AFTER_SECONDS, self._pool.idle_timeout_seconds, retry_timeout_seconds=0)
+        try:
+            async with create_session(self._pool.api_key, self._ssl_context) as session:
+                await fetch_document(session, pool, request, _HEDGE_AFTER_SECONDS)
+        except ApiError as error:
+            return error.status not in (408, 429)
+        except ClusterUnreachableError:
+            return False
+        return True
+
+
+def _start_reports_at_exit() -> None:
+    for close_reports in list(_instances):
+        close_reports.start_main_thread_reports()
+
+
+exit_callbacks.append(_start_reports_at_exit)

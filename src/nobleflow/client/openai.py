@@ -6,20 +6,24 @@ Every request goes to the routers, whatever the SDK's `base_url`. See docs/opena
 """
 
 import asyncio
-import atexit
 import contextlib
-import itertools
 import os
 import ssl
 import threading
 import weakref
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from functools import cache, partial
+from functools import partial
 from typing import TypedDict, Unpack
 
 import httpx2
 
+from nobleflow.client.background_reports import (
+    CLOSE_TIMEOUT_SECONDS,
+    BackgroundReport,
+    exit_callbacks,
+    start_shared_thread,
+)
 from nobleflow.client.failover import (
     DEFAULT_HEDGE_AFTER_SECONDS,
     DEFAULT_IDLE_TIMEOUT_SECONDS,
@@ -36,11 +40,10 @@ WHOLE_ANSWER_HEDGE_SECONDS = 10.0
 
 _RETRY_WINDOW_SECONDS = 10.0
 """The SDK waits at most 8 s before it repeats a call that got no response."""
-_CLOSE_TIMEOUT_SECONDS = 1.0
 _SECONDS_PER_REPORT = 0.02
 """Each report may need a TLS handshake, so many need a longer timeout."""
 _REPORT_HEDGE_SECONDS = 0.25
-"""An unanswered report then also goes to the next router, so that several fit in `_CLOSE_TIMEOUT_SECONDS`."""
+"""An unanswered report then also goes to the next router, so that several fit in `CLOSE_TIMEOUT_SECONDS`."""
 _MAX_HEDGED_REPORTS = 32
 """With more reports in flight, a late answer may be due to this process's own TLS handshakes."""
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
@@ -147,7 +150,7 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
 
     def _create_thread_call(self, request: httpx2.Request) -> "_ThreadCall":
         if (pid := os.getpid()) not in self._blocking_clients:
-            self._blocking_clients.setdefault(pid, (_start_shared_thread(pid), self._create_client()))
+            self._blocking_clients.setdefault(pid, (start_shared_thread(pid), self._create_client()))
         thread, client = self._blocking_clients[pid]
         return _ThreadCall(thread, partial(self._start_call, client, request, threading.current_thread()))
 
@@ -186,7 +189,7 @@ class RouterTransport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         call = OpenAiCall(self._pool, self._timed_out_calls, request)
         if client in self._closed_clients:
             raise call.build_final_error()
-        events = _EventStream(client, call, calling_thread)
+        events = _EventStream(call, client, partial(_CloseReport, client, self._create_client, call, calling_thread))
         self._streams[events] = asyncio.get_running_loop()
         response = await events.read_response()
         return response, events if is_event_stream(response) else None
@@ -197,33 +200,28 @@ def _is_in_asyncio_task() -> bool:
     return asyncio._get_running_loop() is not None and asyncio.current_task() is not None
 
 
-@cache
-def _start_shared_thread(pid: int) -> LoopThread:
-    """All transports of a process share one thread, since frameworks create many and close none."""
-    thread = LoopThread()
-    # The handlers of `atexit` run after the shutdown of the executor that resolves host names.
-    with contextlib.suppress(RuntimeError):  # The main thread has already ended.
-        import concurrent.futures.thread  # noqa: F401  Its exit handler must be registered first.
-
-        getattr(threading, "_register_atexit", atexit.register)(_finish_reports_at_exit, thread)
-    return thread
-
-
-def _finish_reports_at_exit(thread: LoopThread) -> None:
+def _finish_reports_at_exit() -> None:
     """A thread that outlives the main one may still retry its call, so its report is not sent early."""
     running_threads = set(threading.enumerate()) - {threading.main_thread()}
     reports = [report for report in _close_reports.copy() if report.calling_thread not in {None, *running_threads}]
-    thread.run_cleanup(_finish_reports(reports))
+    if reports:
+        start_shared_thread(os.getpid()).run_cleanup(_finish_reports(reports))
+
+
+exit_callbacks.append(_finish_reports_at_exit)
 
 
 async def _finish_reports(reports: list["_CloseReport"]) -> None:
-    """Send those of `reports` that belong to the running loop, without waiting for the SDK's retries."""
+    """Send those of `reports` that belong to the running loop, without waiting for the SDK's retries.
+
+    Those that get no answer in time continue in the background.
+    """
     reports = [report for report in reports if report.task.get_loop() is asyncio.get_running_loop()]
     for report in reports:
         report.skip_delay()
     try:
         if reports:
-            timeout_seconds = max(_CLOSE_TIMEOUT_SECONDS, len(reports) * _SECONDS_PER_REPORT)
+            timeout_seconds = max(CLOSE_TIMEOUT_SECONDS, len(reports) * _SECONDS_PER_REPORT)
             _, pending_tasks = await asyncio.wait([report.task for report in reports], timeout=timeout_seconds)
             if any(task in _unhedged_tasks for task in pending_tasks):  # A silent router holds it until its timeout.
                 timeout_seconds += max(report.idle_timeout_seconds for report in reports)
@@ -256,14 +254,14 @@ async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, 
 
 
 async def _send_report(client: httpx2.AsyncClient, request: httpx2.Request) -> bool:
-    """Return whether the router's answer is final or `client` is closed."""
+    """Return whether the router's answer is final."""
     if client.is_closed:
-        return True
+        return False
     try:
         status = (await _send_request(client, request, is_streaming=False)).status_code
     except httpx2.RequestError:
         return False
-    return status < 500 and status != 429
+    return status < 500 and status not in (408, 429)
 
 
 async def _send_until_answered(client: httpx2.AsyncClient, requests: list[httpx2.Request]) -> bool:
@@ -296,14 +294,22 @@ class _CloseReport:
     The task exists before that end, because `asyncio.run` does not wait for tasks that start during its shutdown.
     """
 
-    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, calling_thread: threading.Thread | None) -> None:
+    def __init__(
+        self,
+        client: httpx2.AsyncClient,
+        create_client: Callable[[], httpx2.AsyncClient],
+        call: OpenAiCall,
+        calling_thread: threading.Thread | None,
+    ) -> None:
         self.client = client
+        self._create_client = create_client
         self.calling_thread = calling_thread
         """None unless the call runs in the shared thread."""
         self.idle_timeout_seconds = call.failover.pool.idle_timeout_seconds
         self._call = call
         self._requests: list[httpx2.Request] = []
-        self._is_discarded = False
+        self._background_report: BackgroundReport | None = None
+        self._is_discarded = self._is_answered = False
         self._call_end, self._delay_end, self._first_round_end = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self.task = asyncio.create_task(self._run_report())
         self.task.add_done_callback(self._handle_completion)
@@ -315,6 +321,8 @@ class _CloseReport:
     def skip_delay(self) -> None:
         """End the wait for the SDK's retry, or the current backoff."""
         self._delay_end.set()
+        if self._background_report:
+            self._background_report.skip_delay()
 
     def discard(self) -> None:
         self._is_discarded = True
@@ -332,31 +340,37 @@ class _CloseReport:
             await self._call_end.wait()
             if self._call.needs_close_report and self._call.has_timed_out:
                 await self._wait_for_delay(_RETRY_WINDOW_SECONDS)
-            if not await self._send_round():
+            await self._send_round()
+            if report := self._continue_in_background():
                 self._first_round_end.set()
-                await self._repeat_rounds()
+                await report.wait_for_end()
         except asyncio.CancelledError:  # `asyncio.run` cancels the remaining tasks, and then waits for them.
             if not self._is_discarded:
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
+                    async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
                         await self._send_round()
             raise
         finally:
+            self._continue_in_background()
             _close_reports.discard(self)  # The loop may stop before it runs the task's callbacks.
 
-    async def _repeat_rounds(self) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._call.failover.pool.retry_timeout_seconds):
-                for delay_seconds in itertools.count(1):
-                    await self._wait_for_delay(delay_seconds)
-                    if await self._send_round():
-                        return
-
-    async def _send_round(self) -> bool:
-        """Try each router once. Return whether no further round is needed."""
+    async def _send_round(self) -> None:
+        """Try each router once."""
         self._requests = self._requests or self._call.take_close_reports()
-        self._delay_end.clear()
-        return not self._requests or await _send_until_answered(self.client, self._requests)
+        self._is_answered = not self._requests or await _send_until_answered(self.client, self._requests)
+        if self._is_answered and self._background_report:
+            self._background_report.cancel()
+
+    def _continue_in_background(self) -> BackgroundReport | None:
+        if self._requests and not (self._is_answered or self._background_report):
+            self._background_report = BackgroundReport(self._send_background_round, failed_round_count=1)
+            if self._delay_end.is_set():
+                self._background_report.skip_delay()
+        return self._background_report
+
+    async def _send_background_round(self) -> bool:
+        async with self._create_client() as client:
+            return await _send_until_answered(client, self._requests)
 
     async def _wait_for_delay(self, delay_seconds: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -394,9 +408,9 @@ class _Attempt:
 
 
 class _EventStream(httpx2.AsyncByteStream):
-    def __init__(self, client: httpx2.AsyncClient, call: OpenAiCall, calling_thread: threading.Thread | None) -> None:
+    def __init__(self, call: OpenAiCall, client: httpx2.AsyncClient, create_report: _ReportFactory) -> None:
         self._call = call
-        self._create_report = partial(_CloseReport, client, call, calling_thread)
+        self._create_report = create_report
         self._report: _CloseReport | None = None
         """None while the application holds the open stream, since it may wait for all tasks of its loop."""
         self._detach_finalizer: Callable[[], object] = lambda: None

@@ -22,6 +22,8 @@ _MAX_TIMED_OUT_CALLS = 1024
 _ROUTE_PATTERN = re.compile(r".*(/(chat/completions|responses|models)(/.*)?)")
 """It finds the last route in a path. The base URL may have one too, and the SDK escapes the slashes of an id."""
 _RESUMABLE_ERROR_CODES = ("unavailable", "concurrency_limit")
+_WALLET_LIMIT_CODES = ("concurrency_limit", "rate_limit_exceeded")
+"""The repeat of an accepted request never gets these."""
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
 _END_COMMENT = b": end"
 """All that a caller gets if it resumes after the last event."""
@@ -170,6 +172,9 @@ class OpenAiCall:
         if is_retryable and (error := _parse_fields(response.content).get("error")) and _is_redirect(error):
             self.failover.suggested_urls = error["router_urls"]
             self._final_error_count += 1
+        if self._hides_earlier_outcome(response):
+            self._final_error_count += 1
+            raise _ErrorStatusError(response)
         if is_retryable or (self._is_streaming and not is_event_stream(response)):
             error_type = _ErrorStatusError if is_retryable or status == 429 else _RefusedResumptionError
             raise error_type(response)
@@ -217,6 +222,18 @@ class OpenAiCall:
         self._sequence_number = event.get("sequence_number", self._sequence_number)
         self.is_finished = not event or bool(error) or event.get("type") in _LAST_EVENT_TYPES
         return True
+
+    def _hides_earlier_outcome(self, response: httpx2.Response) -> bool:
+        """Whether `response` came before the key's lookup, although no close report would end an earlier attempt.
+
+        The SDK would repeat the call with a new key, and start a second stream.
+        """
+        has_unknown_outcome = self._attempt_count > self._final_error_count + 1
+        if response.status_code not in (408, 429) or not has_unknown_outcome:
+            return False
+        error = _parse_fields(response.content).get("error")
+        is_after_lookup = isinstance(error, dict) and error.get("code") in _WALLET_LIMIT_CODES
+        return self._owns_key and not (self._cancels_on_close or is_after_lookup)
 
     def _get_remaining_seconds(self) -> float:
         """The caller's read timeout bounds the wait for the start of a stream or the whole answer."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import threading
 import uuid
 import weakref
 from collections import deque
@@ -66,6 +67,7 @@ class AsyncStream:
         self._events: deque[tuple[bytes, bytes]] = deque()
         self._unreturned_tokens: deque[Tokens] = deque()
         self._loop: asyncio.AbstractEventLoop | None = None
+        self._reading_thread_id: int | None = None
         self._read_scope: asyncio.Timeout | None = None
         """Set during a read. `aclose` ends that read by letting it expire."""
         self._is_closed = False
@@ -129,11 +131,12 @@ class AsyncStream:
         await self._fill_buffer(reads_to_end=True)
         return self._take_text()
 
-    async def _fill_buffer(self, *, reads_to_end: bool) -> None:
+    async def _fill_buffer(self, *, reads_to_end: bool, thread_id: int | None = None) -> None:
         """The first step of a read. The caller takes the result in a second, so cancelling this one loses no token."""
         if self._read_scope:
             raise RuntimeError("another task is reading this stream")
         self._loop = asyncio.get_running_loop()
+        self._reading_thread_id = thread_id or threading.get_ident()
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None) as self._read_scope:
@@ -190,16 +193,8 @@ class AsyncStream:
                 await self._reader.aclose()
                 if not isinstance(error, ATTEMPT_ERRORS):
                     raise
-                try:
-                    await handle_failure(self._failover, error)
-                except ApiError:
-                    self._record_answer()
-                    raise
+                await handle_failure(self._failover, error)
                 self._failure_count += 1
-
-    def _record_answer(self) -> None:
-        if self._close_reports:
-            self._close_reports.attempts_by_key.pop(self._idempotency_key, None)
 
     def _create_attempt(self, router_url: str) -> EventAttempt:
         idle_seconds = self._pool.idle_timeout_seconds
@@ -217,7 +212,7 @@ class AsyncStream:
             request = Request("GET", path, response_timeout_seconds=idle_seconds, read_timeout_seconds=idle_seconds)
         attempt = EventAttempt(self._session, request, router_url)
         if self._close_reports and self.receipt is None:
-            self._close_reports.attempts_by_key.setdefault(self._idempotency_key, []).append(attempt)
+            self._close_reports.record_attempt(self._idempotency_key, attempt, self._reading_thread_id)
         return attempt
 
     def _handle_event(self, name: bytes, data: bytes) -> Tokens | None:
@@ -233,7 +228,8 @@ class AsyncStream:
                 self.receipt, self.resume_token = accepted.receipt, accepted.resume_token
                 self.service_tier = accepted.service_tier
                 self._request_body = None
-                self._record_answer()
+                if self._close_reports:
+                    self._close_reports.record_receipt(self._idempotency_key)
                 self._failover.record_progress()
             case b"done":
                 self._done = decode(data, type=Done)

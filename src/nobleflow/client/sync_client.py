@@ -84,7 +84,7 @@ class Stream(Iterator[Tokens]):
             await asyncio.wait([task])  # The task of an interrupted read outlives its call.
         self._read_task, self._reading_thread_id = asyncio.current_task(), thread_id
         try:
-            await self._stream._fill_buffer(reads_to_end=reads_to_end)
+            await self._stream._fill_buffer(reads_to_end=reads_to_end, thread_id=thread_id)
         finally:
             self._read_task = None
 

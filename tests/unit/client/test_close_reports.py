@@ -213,6 +213,7 @@ async def test_native_stream_disconnects_before_it_reports_its_close(monkeypatch
 
     async def send_report(*_):
         events.append("report")
+        return True
 
     events, close_connection = [], EventAttempt.aclose
     monkeypatch.setattr(EventAttempt, "aclose", close_attempt)

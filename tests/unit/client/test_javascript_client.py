@@ -121,3 +121,16 @@ async def test_event_source_of_another_origin_resumes_and_stops(
 def test_routers_serve_the_packaged_client() -> None:
     served_file = importlib.resources.files("nobleflow.api") / "static" / "nobleflow.js"
     assert served_file.read_bytes() == (SCRIPT_DIRECTORY.parent / "nobleflow.js").read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("scenario", "expected"),
+    [
+        ("readConcurrently", ["abcd", "another read of this stream is in progress"]),
+        ("readAfterSuspendedIteration", ["a", "bcd", "a later read has continued this stream"]),
+        ("resumeAfterString", ["cd"]),
+        ("resumeAfterProxyRefusal", ["abcd"]),
+    ],
+)
+async def test_read_returns_contiguous_text_or_throws(scenario: str, expected: list[str]) -> None:
+    assert await run_script("native_reads.js", scenario=scenario) == [expected]

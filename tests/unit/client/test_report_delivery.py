@@ -1,0 +1,145 @@
+"""A close report outlives an outage, its client and its event loop, and is sent at the program's exit."""
+
+import asyncio
+import json
+import sys
+
+import openai
+import pytest
+
+from nobleflow.client import ApiError, AsyncClient
+from tests.support.javascript import run_script
+from tests.support.unit.clients import (
+    CLOSE_PATH,
+    NO_RESPONSE,
+    REQUEST,
+    create_sdk,
+    encode_response,
+    serve_responses,
+)
+from tests.support.waiting import wait_until
+from tests.unit.api.fakes import API_KEY, MODEL
+
+PROGRAM = """
+import asyncio, contextlib, sys
+from nobleflow.client import AsyncClient, Client, NobleflowError
+url, api_key, scenario = sys.argv[1:]
+async def close_stream():
+    global client
+    client = AsyncClient(url, api_key, retry_timeout_seconds=0)
+    async with client.create_stream(model="model", prompt_token_ids=[1]) as stream:
+        await stream.read_text()
+with contextlib.suppress(NobleflowError):
+    if scenario == "closed_stream":
+        asyncio.run(close_stream())
+    else:
+        stream = Client(url, api_key, retry_timeout_seconds=0).create_stream(model="model", prompt_token_ids=[1])
+        stream.read_text()
+"""
+
+
+def encode_document(status, document):
+    body = json.dumps(document).encode()
+    head = b"HTTP/1.1 %d Status\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+    return head % (status, len(body)) + body
+
+
+async def close_native_client(router):
+    async with AsyncClient(router.url, API_KEY, retry_timeout_seconds=0) as client:
+        read = asyncio.create_task(client.create_stream(**REQUEST).read_text())
+        await wait_until(lambda: router.calls)
+    await asyncio.gather(read, return_exceptions=True)
+
+
+async def close_sdk(router):
+    async with create_sdk([router.url], retry_timeout_seconds=0) as sdk:
+        call = asyncio.create_task(sdk.chat.completions.create(**REQUEST, stream=True))
+        await wait_until(lambda: router.calls)
+    await asyncio.gather(call, return_exceptions=True)
+
+
+@pytest.mark.parametrize("close_client", [close_native_client, close_sdk])
+async def test_report_outlives_the_retry_timeout_its_client_and_its_event_loop(close_client):
+    report_responses = [encode_response(503)]
+    async with serve_responses([NO_RESPONSE], report_responses) as router:
+        await asyncio.to_thread(asyncio.run, close_client(router))
+        report_responses[0] = encode_response(204)
+        refused_count = len(router.reports)
+
+        await wait_until(lambda: len(router.reports) > refused_count, 30)
+
+    assert set(router.reports) == {(CLOSE_PATH, router.calls[0][1])}
+
+
+@pytest.mark.parametrize("scenario", ["closed_stream", "open_stream"])
+async def test_python_program_reports_at_its_exit_without_closing_its_client(scenario):
+    async with serve_responses([encode_response(502)]) as router:
+        url = router.url.replace("127.0.0.1", "localhost")  # A host name needs the executor.
+        process = await asyncio.create_subprocess_exec(sys.executable, "-c", PROGRAM, url, API_KEY, scenario)
+
+        assert await process.wait() == 0
+    assert set(router.reports) == {(CLOSE_PATH, router.calls[0][1])}
+
+
+@pytest.mark.parametrize(("first_status", "report_count"), [(502, 1), (402, 0)])
+async def test_native_refusal_is_reported_if_an_earlier_attempt_may_have_a_stream(first_status, report_count):
+    async with serve_responses([encode_response(first_status), encode_response(402)]) as router:
+        async with AsyncClient(router.url, API_KEY, hedge_after_seconds=None) as client:
+            with pytest.raises(ApiError, match="402"):
+                await client.create_stream(**REQUEST).read_text()
+        await wait_until(lambda: len(router.reports) >= report_count)
+    assert router.reports == [(CLOSE_PATH, router.calls[0][1])] * report_count
+
+
+async def test_native_client_retries_after_the_429_of_a_proxy():
+    async with (
+        serve_responses([encode_response(429), encode_document(200, {"object": "list", "data": []})]) as router,
+        AsyncClient(router.url, API_KEY) as client,
+    ):
+        assert await client.list_models() == []
+
+
+@pytest.mark.parametrize(
+    ("scenario", "expected"),
+    [
+        ("repeatRefusedReport", [503, 429, 204]),
+        ("abortAfterTimeout", [204]),
+        ("dropAfterTimeout", [204]),
+        ("exitAfterTimeout", [204]),
+        ("exitAfterRefusal", []),
+        ("exitAfterLateReceipt", []),
+        ("exitWithOwnKey", []),
+    ],
+)
+async def test_javascript_stream_without_a_receipt_is_reported(scenario, expected):
+    assert await run_script("native_reports.js", scenario=scenario) == [expected]
+
+
+async def create_background_response(language, url):
+    """Return the id or the error's status."""
+    if language == "javascript":
+        return (await run_script("background_call.js", url=url, api_key=API_KEY))[0]
+    async with create_sdk([url], hedge_after_seconds=None) as sdk:
+        try:
+            responses = sdk.with_options(max_retries=2).responses
+            return (await responses.create(model=MODEL.name, input="Hello", background=True)).id
+        except openai.APIStatusError as error:
+            return error.status_code
+
+
+@pytest.mark.parametrize("language", ["python", "javascript"])
+@pytest.mark.parametrize(
+    ("first_status", "status", "code", "key_count"),
+    [(502, 429, "overloaded", 1), (502, 408, "timeout", 1), (502, 429, "concurrency_limit", 2), (429, 429, None, 3)],
+)
+async def test_background_call_keeps_its_key_while_an_attempt_has_an_unknown_outcome(
+    language, first_status, status, code, key_count
+):
+    responses = [
+        encode_response(first_status),
+        encode_document(status, {"error": {"code": code}}),
+        encode_document(200, {"id": "receipt", "object": "response", "output": []}),
+    ]
+    async with serve_responses(responses) as router:
+        assert await create_background_response(language, router.url) == "receipt"
+    assert (len(router.calls), len(set(router.calls))) == (3, key_count)
