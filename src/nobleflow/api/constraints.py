@@ -28,8 +28,8 @@ _NULL = Raw(b"null")
 _ANY_OBJECT = b'{"type":"object"}'
 _NO_PARAMETERS = b'{"type":"object","properties":{},"additionalProperties":false}'
 _TOOL_NAME = re.compile(TOOL_NAME_PATTERN)
-_STRICT_HASH_CLUSTER_VERSION = 3
-"""A repeat that reaches an earlier router must get the same hash."""
+EXTENDED_HASH_CLUSTER_VERSION = 3
+"""From it on, a request's hash covers `strict` and the user. Before, it must equal that of an earlier router."""
 _NAMED_TRIGGER_CLUSTER_VERSION = 3
 """An earlier router ignores `trigger_includes_name`, and would take text for a call."""
 _TEMPLATE_CALL_ID = re.compile(r"[A-Za-z0-9]{9}")
@@ -117,7 +117,7 @@ class Constraints:
         strict_names = [function.name for function in self._functions if function.strict]
         return (
             [*fields, strict_names]
-            if strict_names and self._cluster_version >= _STRICT_HASH_CLUSTER_VERSION
+            if strict_names and self._cluster_version >= EXTENDED_HASH_CLUSTER_VERSION
             else [*fields]
         )
 

@@ -80,16 +80,19 @@ class GrammarCompiler:
             async with asyncio.timeout(MAX_WAIT_SECONDS) as timeout, lock, self._semaphore:
                 timeout.reschedule(None)
                 result = self._results.get(digest) or await self._run_process(request)
-                if result and result is not _TOO_COMPLEX:  # Something else may have killed that process.
+                if result is _TOO_COMPLEX:  # Something else may have killed that process.
+                    result = await self._run_process(request, needs_new_process=True)
+                if result and result is not _TOO_COMPLEX:
                     self._store_result(digest, result)
                 return result
         except TimeoutError:
             return None
 
-    async def _run_process(self, request: CompileGrammar) -> Compilation | None:
+    async def _run_process(self, request: CompileGrammar, *, needs_new_process: bool = False) -> Compilation | None:
         """Return None if the process did not start."""
         self._idle_processes = [process for process in self._idle_processes if process.is_running]
-        process = self._idle_processes.pop() if self._idle_processes else _CompilerProcess(self._processes)
+        reuses_process = self._idle_processes and not needs_new_process
+        process = self._idle_processes.pop() if reuses_process else _CompilerProcess(self._processes)
         result = await process.compile_grammar(request)
         if process.is_running:
             self._idle_processes.append(process)

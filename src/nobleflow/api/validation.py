@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Raw
 
 from nobleflow.api.constraints import (
+    EXTENDED_HASH_CLUSTER_VERSION,
     CallFormat,
     Constraints,
     ToolOptions,
@@ -125,6 +126,7 @@ class ParsedRequest:
         max_tokens: int | None,
         is_background: bool = False,
         idempotency_key: str | None,
+        cluster_version: int,
         attributes: bytes = b"",
         constraints: Constraints | None = None,
         other_fields: Sequence[object] = (),
@@ -149,10 +151,12 @@ class ParsedRequest:
         )
         encoded_request = encode_request(self._generation_request)
         stop = (options.stop,) if isinstance(options.stop, str) else tuple(options.stop or ())
-        request_hash = b""
+        request_hash, user = b"", build_user_label(options.user or options.safety_identifier)
         if idempotency_key is not None:
             # The parsed request is hashed, so key order and white space in the body do not cause a conflict.
             other_fields = [*other_fields, *(constraints.list_hashed_fields() if constraints else ())]
+            if user and cluster_version >= EXTENDED_HASH_CLUSTER_VERSION:
+                other_fields = [*other_fields, {"user": user}]
             fields = (options.model, encoded_request, max_tokens, is_background, stop, attributes, *other_fields)
             request_hash = hashlib.sha256(_encode_msgpack(fields)).digest()[:16]
         self.new_stream = NewStream(
@@ -171,7 +175,7 @@ class ParsedRequest:
             idempotency_key=idempotency_key,
             request_hash=request_hash,
             attributes=attributes,
-            user=build_user_label(options.user or options.safety_identifier),
+            user=user,
         )
         """Until `apply_model`, it can only rejoin a stream."""
 

@@ -1,7 +1,7 @@
 """llguidance over single bytes. That accepts the same answers as over a model's tokens, and needs no vocabulary."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cache
 from itertools import compress
 from typing import cast
@@ -23,9 +23,16 @@ _MAX_ERROR_LENGTH = 300
 class _ByteVocabulary:
     """The attributes that llguidance reads. It treats a token that begins with the byte 255 as special."""
 
-    tokens = (*(bytes([value]) for value in range(TRIGGER_BYTE)), b"\xff<trigger>", b"\xff<end>")
-    eos_token_id = _END_TOKEN_ID
     bos_token_id = None
+
+    def __init__(self, other_tokens: Sequence[bytes]) -> None:
+        self.tokens = (
+            *(bytes([value]) for value in range(TRIGGER_BYTE)),
+            b"\xff<trigger>",
+            b"\xff<end>",
+            *other_tokens,
+        )
+        self.eos_token_id = _END_TOKEN_ID
 
     def __call__(self, text: bytes) -> list[int]:
         return []
@@ -33,7 +40,13 @@ class _ByteVocabulary:
 
 @cache
 def get_byte_tokenizer() -> LLTokenizer:
-    return LLTokenizer(TokenizerWrapper(_ByteVocabulary()), slices=[])
+    return LLTokenizer(TokenizerWrapper(_ByteVocabulary(())), slices=[])
+
+
+def create_extended_tokenizer(other_tokens: Sequence[bytes]) -> tuple[Sequence[bytes], LLTokenizer]:
+    """Return all tokens too. Like a worker's tokenizer, it has llguidance's default slices."""
+    vocabulary = _ByteVocabulary(other_tokens)
+    return vocabulary.tokens, LLTokenizer(TokenizerWrapper(vocabulary))
 
 
 @cache

@@ -87,6 +87,7 @@ class Failure(IntEnum):
 class Verdicts(Struct, array_like=True, tag="verdicts"):
     failures: list[tuple[int, Failure]]
     """By run index. A failure closes its matcher, whose later runs are not examined. All other runs are valid."""
+    opening_seconds: float = 0.0
 
 
 Request = CompileGrammar | VerifyRuns

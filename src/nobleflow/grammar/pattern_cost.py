@@ -5,15 +5,16 @@ limits there. That happens if a counted repetition can match the same text in ma
 """
 
 import string
+from collections.abc import Sequence
 from functools import cache
 from itertools import compress
 from random import Random
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
+from nobleflow.grammar.matcher import create_extended_tokenizer
 from nobleflow.grammar.patterns import may_be_expensive, narrow_pattern
 from nobleflow.protocol.grammars import build_value_grammar
-from nobleflow.worker.grammar import create_tokenizer
 
 _STEP_COUNT = 48
 _LIMITS = LLParserLimits(
@@ -23,7 +24,7 @@ _LIMITS = LLParserLimits(
 
 
 @cache
-def _create_vocabulary() -> tuple[list[bytes], LLTokenizer]:
+def _create_vocabulary() -> tuple[Sequence[bytes], LLTokenizer]:
     """Like a model's, it has words, punctuation, and long runs of one character."""
     random = Random(0)
     alphabets = [string.ascii_lowercase] * 6 + ["aeiou" + string.ascii_letters, string.digits, "().,;:_-/ ", "éя東"]
@@ -32,8 +33,7 @@ def _create_vocabulary() -> tuple[list[bytes], LLTokenizer]:
         for _ in range(1500)
     }
     runs = {character * length for character in " -=" for length in (16, 32, 64, 100)}
-    tokens = [bytes([value]) for value in range(255)] + [text.encode() for text in sorted(words | runs)]
-    return tokens, create_tokenizer(tokens, ())
+    return create_extended_tokenizer([text.encode() for text in sorted(words | runs)])
 
 
 @cache

@@ -16,7 +16,7 @@ from nobleflow.grammar.messages import FRAME_HEADER, STATUS_BYTES, Reply, Reques
 logger = logging.getLogger(__name__)
 
 REPLY_TIMEOUT_SECONDS = 15.0
-"""A process limits its own CPU time, so this is only for one that does not run."""
+"""A process limits its own CPU time, so this is only for one that does not run, and whose status does not change."""
 _READ_BYTES = 1 << 16
 _HUGE_PAGE_TUNABLE = "glibc.malloc.hugetlb=1"
 """Transparent huge pages for the matchers' heap save a fifth of a verifier's time. glibc before 2.35 ignores it."""
@@ -87,6 +87,7 @@ class _Channel:
         self._input, self._output = bytearray(), bytearray()
         self._unanswered_count = 0
         self._waiting_since = 0.0
+        self._last_status = 0
         self._timer: asyncio.Handle = self._loop.call_later(REPLY_TIMEOUT_SECONDS, self._check_timeout)
 
     def connect(self, control: socket.socket | None, *, is_shared: bool) -> None:
@@ -140,7 +141,7 @@ class _Channel:
             self._loop.remove_writer(self._socket.fileno())
 
     def _read_replies(self) -> None:
-        assert self._socket is not None and self._status_descriptor is not None
+        assert self._socket is not None
         try:
             data = self._socket.recv(_READ_BYTES)
         except BlockingIOError:
@@ -148,7 +149,7 @@ class _Channel:
         except OSError:
             data = b""
         if not data:
-            status = int.from_bytes(os.pread(self._status_descriptor, STATUS_BYTES, 0), sys.byteorder)
+            status = self._read_status()
             self.close()
             self._handle_exit(status)
             return
@@ -161,7 +162,13 @@ class _Channel:
             self._unanswered_count, self._waiting_since = self._unanswered_count - 1, self._loop.time()
             self._receive_reply(reply)
 
+    def _read_status(self) -> int:
+        assert self._status_descriptor is not None
+        return int.from_bytes(os.pread(self._status_descriptor, STATUS_BYTES, 0), sys.byteorder)
+
     def _check_timeout(self) -> None:
+        if (status := self._read_status()) != self._last_status:
+            self._last_status, self._waiting_since = status, self._loop.time()
         if self._unanswered_count and self._loop.time() > self._waiting_since + REPLY_TIMEOUT_SECONDS:
             logger.warning("a grammar process does not answer", extra={"timeout_seconds": REPLY_TIMEOUT_SECONDS})
             self.close()

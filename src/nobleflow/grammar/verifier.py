@@ -2,19 +2,18 @@
 
 import re
 from collections.abc import Callable, MutableSequence
-from functools import lru_cache
+from functools import partial
 from typing import NamedTuple, Protocol
 
 from llguidance import LLMatcher
 
-from nobleflow.grammar.free_text import FreeTextMatcher
-from nobleflow.grammar.matcher import create_matcher
+from nobleflow.grammar.free_text import FreeTextMatcher, LazyMatcher, ReasoningMatcher
 from nobleflow.grammar.messages import RUN_ENTRY, Failure, OpenMatcher, Verdicts, VerifyRuns
-from nobleflow.protocol.grammars import starts_with_free_text
+from nobleflow.grammar.prototypes import PrototypeCache
+from nobleflow.protocol.grammars import find_reasoning_markers, starts_with_free_text
 
 _FREE_SECONDS = 50e-6
 """A quicker run is not charged. An ordinary one takes a tenth of it."""
-_MAX_CACHED_GRAMMARS = 512
 _MAX_ACCOUNT_COUNT = 4096
 _REJECTION = re.compile("doesn't satisfy the grammar|^parser stopped")
 """Any other error of llguidance is about its limits."""
@@ -51,8 +50,8 @@ class Verifier:
         self._clock = clock
         self._status = status
         self._restart_timer = restart_timer
-        self._matchers: dict[int, tuple[LLMatcher | FreeTextMatcher, str]] = {}
-        self._create_prototype = lru_cache(_MAX_CACHED_GRAMMARS)(lambda _, grammar: create_matcher(grammar))
+        self._matchers: dict[int, tuple[LLMatcher | LazyMatcher, str]] = {}
+        self._prototypes = PrototypeCache()
         self._paid_times: dict[str, float] = {}
         """When each account's share will have covered its CPU time."""
         self._exhausted_accounts: set[str] = set()
@@ -63,9 +62,11 @@ class Verifier:
         matchers, status, get_time, data = self._matchers, self._status, self._clock.monotonic, request.data
         self._exhausted_accounts.clear()
         self._restart_measurement()
+        opened_at = get_time()
         for opening in request.opened:
             self._open_matcher(opening)
         failures, start, started_at = [], 0, get_time()
+        opening_seconds = started_at - opened_at
         for index, (matcher_id, end, is_stop) in enumerate(RUN_ENTRY.iter_unpack(request.entries)):
             matcher, account = matchers.get(matcher_id, (None, ""))
             status[0] = matcher_id
@@ -82,26 +83,28 @@ class Verifier:
             if failure:
                 failures.append((index, failure))
                 if matchers.pop(matcher_id, None) and failure is Failure.TOO_COMPLEX:
-                    self._create_prototype.cache_clear()  # Copies share their lexer, which may be the cause.
+                    self._prototypes.clear()  # Copies share their lexer, which may be the cause.
             start, started_at = end, now
         status[0] = 0
         for matcher_id in request.closed_ids:
             matchers.pop(matcher_id, None)
-        return Verdicts(failures)
+        return Verdicts(failures, opening_seconds)
 
     def _open_matcher(self, opening: OpenMatcher) -> None:
         if opening.account in self._exhausted_accounts:
             return
         self._status[0], started_at = opening.matcher_id, self._clock.monotonic()
-
-        def copy_prototype() -> LLMatcher:
-            return self._create_prototype(opening.wallet_id, opening.grammar).deep_copy()
-
-        matcher = FreeTextMatcher(copy_prototype) if starts_with_free_text(opening.grammar) else copy_prototype()
+        create_matcher = partial(self._prototypes.create_matcher, opening.wallet_id, opening.grammar)
+        start_marker, end_marker = find_reasoning_markers(opening.grammar)
+        matcher: LLMatcher | LazyMatcher
+        if end_marker:
+            matcher = ReasoningMatcher(create_matcher, start_marker, end_marker)
+        else:
+            matcher = FreeTextMatcher(create_matcher) if starts_with_free_text(opening.grammar) else create_matcher()
         if matcher.consume_tokens(opening.answer):  # type: ignore[arg-type]
             self._matchers[opening.matcher_id] = matcher, opening.account
         else:
-            self._create_prototype.cache_clear()
+            self._prototypes.clear()
         self._charge_account(opening.account, started_at)
 
     def _charge_account(self, account: str, started_at: float) -> float:

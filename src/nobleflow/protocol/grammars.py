@@ -25,6 +25,8 @@ _HEADER = '%llguidance {"no_forcing": true}'
 _JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
 """With free whitespace, a model could write it until `max_tokens`."""
 _JSON_LEXEME = re.compile(r'"[^"]*"|[:,] |.')
+_STRING = r'"(?:[^"\\]|\\.)*"'
+_REASONING_RULE = re.compile(rf"\nreasoning\[lazy\]: (?:SPACE ({_STRING}) )?TEXT ({_STRING})\n")
 _LENIENT_OPTIONS = {"lenient": True, "coerce_one_of": True}
 _TERMINALS = [r"TEXT: /[^\x00]*/", r"SPACE: /[\s\x1c-\x1f]*/"]
 """Readers write U+0000 for a trigger that is a control token. SPACE is what `str.lstrip` removes."""
@@ -82,6 +84,12 @@ def find_value_schema(grammar: str) -> str | None:
     """Return the schema's JSON if `grammar` is one value and nothing else."""
     rule = grammar.removeprefix(_VALUE_PREFIX).removesuffix(_VALUE_SUFFIX)
     return rule.removeprefix("%json ") if rule.startswith("%json ") and "\n" not in rule else None
+
+
+def find_reasoning_markers(grammar: str) -> tuple[bytes, bytes]:
+    """Return the start marker, which is empty if the prompt has it, and the end marker, or two empty ones."""
+    start, end = match.groups('""') if (match := _REASONING_RULE.search(grammar)) else ('""', '""')
+    return json.loads(start).encode(), json.loads(end).encode()
 
 
 def starts_with_free_text(grammar: str) -> bool:

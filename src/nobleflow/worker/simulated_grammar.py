@@ -13,6 +13,7 @@ from random import Random
 from nobleflow.grammar.matcher import allows_bytes, consume_bytes, create_matcher, list_allowed_bytes
 from nobleflow.grammar.messages import TRIGGER_BYTE
 from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.protocol.grammars import find_reasoning_markers
 from nobleflow.protocol.simulated_model import (
     CONTROL_TOKEN_ID,
     FIRST_BYTE_TOKEN_ID,
@@ -22,7 +23,6 @@ from nobleflow.protocol.simulated_model import (
 from nobleflow.protocol.tools import CALL_SYNTAXES
 
 _STRING = r'"(?:[^"\\]|\\.)*"'
-_REASONING_RULE = re.compile(rf"^reasoning\[lazy\]: (?:SPACE ({_STRING}) )?TEXT ({_STRING})$", re.MULTILINE)
 _CALL_RULE = re.compile(rf"^calls: ({_STRING})?", re.MULTILINE)
 _HEADER_RULE = re.compile(r"^HEADER_\d+: SPACE (.*)$", re.MULTILINE)
 _SPLIT_HEADER = re.compile(rf'[(|] ?("{{"(?: {_STRING})+) arguments_\d')
@@ -52,8 +52,7 @@ class GrammarSampler:
         for token_id in prefix_token_ids:
             if not self._consume_token(token_id, time.thread_time()):
                 break
-        markers = match.groups('""') if (match := _REASONING_RULE.search(grammar)) else ('""', '""')
-        self._reasoning_start, self._reasoning_end = (json.loads(marker).encode() for marker in markers)
+        self._reasoning_start, self._reasoning_end = find_reasoning_markers(grammar)
         self._triggers = _list_triggers(grammar)
         self._calls_tool = bool(self._triggers) and (not request.messages or request.messages[-1].role != "tool")
 

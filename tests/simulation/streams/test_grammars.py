@@ -17,6 +17,7 @@ from tests.simulation.cluster.behaviors import FinishEarly, Trait
 from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
 from tests.simulation.cluster.sdk_calls import get_receipt_amounts
 from tests.simulation.cluster.workloads import OTHER_WALLET_ID
+from tests.support.grammar_processes import InlineChannel
 from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, TOOL_SCHEMAS
 
 LINE_FEED_TOKEN_ID = FIRST_BYTE_TOKEN_ID + ord("\n")
@@ -207,6 +208,10 @@ def test_grammar_that_crashes_its_process_is_isolated_and_then_ends_only_its_own
     channels = {channel.is_shared: channel for channel in list_verifiers(cluster)}
     assert [len(channels[is_shared].matcher_ids) for is_shared in (False, True)] == [1, 1]
     channels[False].crash(*channels[False].matcher_ids)
+    cluster.advance_time(0.5)
+    assert not hostile_client.end, "the first exit of an isolated process may have another cause"
+    (isolated_channel,) = (channel for channel in list_verifiers(cluster) if not channel.is_shared)
+    isolated_channel.crash(*isolated_channel.matcher_ids)
     assert finish_stream(cluster, client) == []
     assert hostile_client.end.reason == "invalid_prompt"
     assert get_receipt_amounts(cluster, hostile_client.receipt) == (len(hostile_client.texts),) * 2
@@ -233,3 +238,32 @@ def test_grammar_that_exhausts_a_small_fleet_is_refunded(worker_count):
     cluster.advance_time(2)
     assert client.end.reason == "invalid_prompt"
     assert get_receipt_amounts(cluster, client.receipt) == (len(client.texts),) * 2
+
+
+def test_matchers_are_reopened_a_few_at_a_time_and_no_worker_is_blamed(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.leader.grammars.MIN_OPENING_BYTES", 1)
+    monkeypatch.setattr("nobleflow.streams.leader.grammars._OPENING_SECONDS", 0)
+    cluster = SimulatedCluster().start()
+    add_worker(cluster)
+    clients = [open_stream(cluster) for _ in range(3)]
+    add_worker(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(InlineChannel, "answer_requests", lambda _: None)
+        list_verifiers(cluster)[0].crash()
+        cluster.advance_time(12)
+    channel = get_leader(cluster).grammar_processes.channels[-1]
+    assert sum(len(request.opened) for request in channel.requests) == 1
+    channel.answer_requests()
+    assert [finish_stream(cluster, client) for client in clients] == [[], [], []]
+
+
+def test_wallet_gets_another_isolated_process_when_one_is_full(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.leader.grammars.MAX_ISOLATED_BYTES", 1)
+    cluster = SimulatedCluster().start()
+    add_worker(cluster)
+    clients = [open_stream(cluster) for _ in range(2)]
+    (channel,) = list_verifiers(cluster)
+    channel.crash(channel.matcher_ids[0])
+    cluster.advance_time(0.5)
+    assert [(item.is_shared, len(item.matcher_ids)) for item in list_verifiers(cluster)] == [(False, 1)] * 2
+    assert [finish_stream(cluster, client) for client in clients] == [[], []]

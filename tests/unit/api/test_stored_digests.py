@@ -65,8 +65,27 @@ async def read_digests(api, path, body):
 
 
 @pytest.mark.parametrize("name", REQUESTS)
-async def test_digests_never_change(api, name):
-    assert await read_digests(api, *REQUESTS[name]) == DIGESTS[name]
+@pytest.mark.parametrize("cluster_version", [2, 3])
+async def test_digests_never_change(api, name, cluster_version):
+    """The exception is the hash of a request with `user`, which covers that from cluster version 3 on."""
+    api.context.cluster_version.value = cluster_version
+    path, body = REQUESTS[name]
+    request_hash, call_digest = await read_digests(api, path, body)
+    assert call_digest == DIGESTS[name][1]
+    assert (request_hash == DIGESTS[name][0]) == (cluster_version < 3 or "user" not in body)
+
+
+@pytest.mark.parametrize("name", ["native", "chat", "response"])
+async def test_key_of_another_user_conflicts(api, name):
+    path, body = REQUESTS[name]
+    statuses = []
+    for user in ("alice", "alice", "bob"):
+        api.stream_service.set_answer("a")
+        document = body | {"model": MODEL.name, "user": user}
+        response = await api.send_request("POST", path, json=document, headers={"Idempotency-Key": "key"})
+        await response.read()
+        statuses.append(response.status)
+    assert statuses == [200, 200, 409]
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from nobleflow.grammar.compiler import compile_grammar
-from nobleflow.grammar.free_text import FreeTextMatcher
+from nobleflow.grammar.free_text import FreeTextMatcher, ReasoningMatcher
 from nobleflow.grammar.matcher import consume_bytes, create_lark_matcher, create_matcher, list_allowed_bytes
 from nobleflow.grammar.messages import INVALID_BYTE, TRIGGER_BYTE, CompileGrammar
 from nobleflow.protocol.grammars import (
@@ -15,6 +15,7 @@ from nobleflow.protocol.grammars import (
     CallOptions,
     build_grammar,
     build_value_grammar,
+    find_reasoning_markers,
     find_value_schema,
     starts_with_free_text,
 )
@@ -99,6 +100,52 @@ def test_free_text_matcher_agrees_with_llguidance_on_every_short_answer():
                 if not is_valid:
                     break
             assert matcher.is_accepting() == lark_matcher.is_accepting(), runs
+
+
+REASONING_FRAGMENTS = [
+    b"<think>",
+    b"<thi",
+    b"nk>",
+    b"</th",
+    b"ink>",
+    b"</think>",
+    b"\xed\xa0",
+    b"\xf0\x9f",
+    b"\x8c\x8a",
+    b"a" * 20,
+    b"\xff",
+    b"{}",
+]
+
+
+@pytest.mark.parametrize("reasoning", REASONING_FORMATS[1:], ids=["optional", "open"])
+@pytest.mark.parametrize("schema", [None, {"type": "object"}], ids=["text", "json"])
+def test_reasoning_matcher_agrees_with_llguidance(reasoning, schema):
+    grammar = build_grammar(schema, CallOptions(TOOL_FORMATS[0], [CallableTool("f", PEOPLE)]), reasoning)
+    prototype, random, accepted_count = create_lark_matcher(grammar), Random(0), 0
+    for _ in range(1000):
+        matcher, lark_matcher = (
+            ReasoningMatcher(prototype.deep_copy, *find_reasoning_markers(grammar)),
+            prototype.deep_copy(),
+        )
+        runs = [
+            random.choice([b"", b" <think>"]),
+            *random.choices(TEXT_FRAGMENTS + REASONING_FRAGMENTS, k=random.randrange(5)),
+        ]
+        runs += random.choice([[], [b"</think>", b"{}"], [b"</t", b"hink>{}"]])
+        for data in runs:
+            is_valid = consume_bytes(lark_matcher, data)
+            assert matcher.consume_tokens(data) == is_valid, runs
+            if not is_valid:
+                break
+        assert matcher.is_accepting() == lark_matcher.is_accepting(), runs
+        accepted_count += matcher.is_accepting()
+    assert accepted_count > 50
+
+
+def test_reasoning_creates_no_matcher():
+    matcher = ReasoningMatcher(partial(pytest.fail, "the grammar was compiled"), b"<think>", b"</think>")
+    assert all(map(matcher.consume_tokens, [b"", b"\n<thi", b"nk>a < b \xe6", b"\x9d\xb1 <tool_call> </think"]))
 
 
 def test_plain_text_creates_no_matcher():

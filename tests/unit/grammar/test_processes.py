@@ -3,13 +3,15 @@
 import asyncio
 import json
 import os
+import socket
+import sys
 
 import psutil
 import pytest
 
 from nobleflow.api.grammar_compiler import GrammarCompiler
 from nobleflow.grammar.messages import RUN_ENTRY, CompileGrammar, Failure, OpenMatcher, SchemaSource, VerifyRuns
-from nobleflow.grammar.processes import ForkServer
+from nobleflow.grammar.processes import REPLY_TIMEOUT_SECONDS, ForkServer, _Channel
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR, build_grammar
 from nobleflow.protocol.tools import ToolFormat
@@ -137,3 +139,30 @@ async def test_schema_is_compiled_once_for_each_wallet():
         await compiler.compile_grammar(wallet_id, build_task(PEOPLE))
         request_counts.append(processes.channels[0].request_count)
     assert request_counts == [1, 1, 2]
+
+
+async def test_schema_is_compiled_again_if_its_process_is_killed():
+    processes = InlineGrammarProcesses(asyncio.get_running_loop().call_soon)
+    compiler = GrammarCompiler(processes)
+    await compiler.compile_grammar("a", build_task(define_object()))
+    (channel,) = processes.channels
+    channel.is_paused = True
+    call = asyncio.create_task(compiler.compile_grammar("a", build_task(PEOPLE)))
+    await wait_until(lambda: channel.requests)
+    channel.crash(1)
+    assert (await call).grammar == build_grammar(PEOPLE)
+
+
+async def test_process_times_out_only_once_its_status_stops_changing():
+    events, (control, server_end) = [], socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with control, server_end:
+        channel = _Channel(events.append, events.append, lambda: None)
+        channel.connect(control, is_shared=True)
+        channel.send_request(build_request([]))
+        for matcher_id in (1, 2, 2):
+            assert not events
+            os.pwrite(channel._status_descriptor, matcher_id.to_bytes(8, sys.byteorder), 0)
+            channel._waiting_since -= 2 * REPLY_TIMEOUT_SECONDS
+            channel._timer.cancel()
+            channel._check_timeout()
+    assert events == [0]

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import jsonschema
 import pytest
 
+from nobleflow.grammar import prototypes
 from nobleflow.grammar.matcher import consume_bytes, create_matcher
 from nobleflow.grammar.messages import RUN_ENTRY, Failure, OpenMatcher, VerifyRuns
 from nobleflow.grammar.verifier import SHARED_LIMITS, Verifier
@@ -14,6 +15,7 @@ from nobleflow.protocol.generation import ChatMessage, GenerationRequest
 from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR, CallableTool, CallOptions, build_grammar
 from nobleflow.protocol.simulated_model import get_simulated_token
 from nobleflow.worker.simulated_grammar import GrammarSampler
+from tests.support.grammar_processes import StoppedClock
 from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, TOOL_SCHEMAS, define_object
 
 
@@ -31,6 +33,20 @@ def test_only_the_account_that_exceeds_its_budget_fails(uses_cpu, expected_index
     is_open, entries = True, b"".join(RUN_ENTRY.pack(1 + index % 2, index + 1, False) for index in range(10))
     verdicts = verifier.verify_runs(VerifyRuns([], [], entries, b"a" * 10))
     assert verdicts.failures == [(index, Failure.TOO_COMPLEX) for index in expected_indexes]
+
+
+def test_cache_of_compiled_grammars_is_bounded_in_bytes(monkeypatch):
+    grammars = [build_grammar({"enum": [f"{number} {index}" for index in range(1000)]}) for number in range(5)]
+    compiled_grammars = []
+    monkeypatch.setattr(
+        prototypes, "create_matcher", lambda text: compiled_grammars.append(text) or create_matcher(text)
+    )
+    monkeypatch.setattr(prototypes, "time", SimpleNamespace(thread_time=float))
+    monkeypatch.setattr(prototypes, "MAX_CACHED_BYTES", 3 << 20)
+    verifier = Verifier(SHARED_LIMITS, StoppedClock(), [0], lambda: None)
+    for matcher_id, number in enumerate([0, 1, 2, 3, 4, 4, 0], 1):
+        verifier.verify_runs(VerifyRuns([OpenMatcher(matcher_id, "a", "a", grammars[number], b"")], [], b"", b""))
+    assert compiled_grammars == [*grammars, grammars[0]]
 
 
 def write_answer(request, seed):
