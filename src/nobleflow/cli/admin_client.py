@@ -44,6 +44,12 @@ class AdminAccess:
     allow_plaintext: AllowPlaintextOption = False
 
 
+class AdminRefusalError(CommandError):
+    def __init__(self, message: str, status: int) -> None:
+        super().__init__(message, ExitCode.INVALID if status in (400, 401) else ExitCode.FAILURE)
+        self.status = status
+
+
 class AdminClient:
     def __init__(self, access: AdminAccess) -> None:
         self.router_urls = resolve_router_urls(
@@ -80,8 +86,7 @@ class AdminClient:
             except urllib.error.HTTPError as error:
                 message = _read_error_message(error)
                 if error.code < 500:
-                    exit_code = ExitCode.INVALID if error.code in (400, 401) else ExitCode.FAILURE
-                    raise CommandError(message, exit_code) from None
+                    raise AdminRefusalError(message, error.code) from None
                 self.has_unknown_outcome = True
                 failures.append(f"{url}: {message}")
             except (OSError, http.client.HTTPException, ValueError) as error:

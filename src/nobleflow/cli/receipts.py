@@ -23,6 +23,7 @@ from nobleflow.cli.common import (
 )
 from nobleflow.cli.ledger_access import COMMAND_TIMEOUT_SECONDS, LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
+from nobleflow.cli.stale_reservations import release_ended_receipts
 from nobleflow.network.errors import ConfigError
 from nobleflow.protocol.diagnosis import Diagnosis, describe_receipt
 from nobleflow.protocol.identifiers import parse_receipt
@@ -32,7 +33,7 @@ _UNLISTED_FIELDS = ("output_credits_per_token", "prompt_credits", "worker_share_
 _LISTED_FIELDS = [name for name in ReceiptInfo.__struct_fields__ if name not in _UNLISTED_FIELDS]
 
 app = typer.Typer()
-receipt_app = typer.Typer(no_args_is_help=True, help="List, show and refund receipts.")
+receipt_app = typer.Typer(no_args_is_help=True, help="List, show, refund and release receipts.")
 app.add_typer(receipt_app, name="receipt")
 
 
@@ -59,6 +60,11 @@ def list_receipts(
         print_json(receipts)
     else:
         print_table([*_LISTED_FIELDS, "seconds"], map(_build_list_row, receipts))
+    if len(receipts) == limit:
+        typer.echo(f"There may be more: repeat this with --before {page.receipts[-1].receipt}", err=True)
+
+
+receipt_app.command("release-ended")(release_ended_receipts)
 
 
 @receipt_app.command("refund")

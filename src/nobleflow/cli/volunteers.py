@@ -51,6 +51,14 @@ app.add_typer(volunteer_app, name="volunteer")
 
 _ENROLLMENT_TIMEOUT_SECONDS = 3.0
 
+AlreadySentOption = Annotated[
+    bool,
+    typer.Option(
+        "--already-sent",
+        help="After a restore: record money that was sent. It takes at most the balance, even if withheld.",
+    ),
+]
+
 
 @volunteer_app.command("enroll")
 @expand_option_groups
@@ -135,10 +143,12 @@ def pay_out_earnings(
     worker_id: IdArgument,
     amount: AmountArgument,
     payout_id: TransferIdOption,
+    already_sent: AlreadySentOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Take earnings out of the ledger, once for each payout id. Run it before you send the money."""
-    _print_account(ledger.execute(WithdrawEarnings("payout", worker_id, payout_id, amount)), as_json=as_json)
+    operation = WithdrawEarnings("payout", worker_id, payout_id, amount, already_sent)
+    _print_account(ledger.execute(operation), as_json=as_json)
 
 
 @volunteer_app.command("balances")
@@ -168,6 +178,7 @@ def pay_out_in_bulk(
     ledger: LedgerAccess,
     payouts_file: Annotated[typer.FileBinaryRead, typer.Argument(help="As `balances --json` prints it.")],
     payout_id: TransferIdOption,
+    already_sent: AlreadySentOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Run `payout` for each worker of a file. It exits with 1 if any is refused, and the others still apply."""
@@ -177,11 +188,15 @@ def pay_out_in_bulk(
         raise ConfigError(f"invalid payouts_file: {error}") from None
     ledger.execute(GetWorkerAccounts([]))  # An unreachable ledger fails here, after the short timeout.
     results = ledger.run_procedure(
-        lambda client: administration.pay_out_earnings(client, payout_id, payouts, BULK_TIMEOUT_SECONDS)
+        lambda client: administration.pay_out_earnings(
+            client, payout_id, payouts, BULK_TIMEOUT_SECONDS, is_sent=already_sent
+        )
     )
-    print_records(PayoutResult, results, as_json=as_json)
-    if refused_count := sum(result.status != "paid" for result in results):
-        raise CommandError(f"{refused_count} of {len(results)} payouts were refused")
+    refusals = [result for result in results if result.status != "paid"]
+    # The status `paid` tells the operator to send the money.
+    print_records(PayoutResult, refusals if already_sent else results, as_json=as_json)
+    if refusals:
+        raise CommandError(f"{len(refusals)} of {len(results)} payouts were refused")
 
 
 @volunteer_app.command("clawback")

@@ -108,7 +108,7 @@ async def revoke_invitation(client: LedgerClient, invitation_id: str, timeout_se
 
 
 async def pay_out_earnings(
-    client: LedgerClient, payout_id: str, payouts: Sequence[Payout], timeout_seconds: float
+    client: LedgerClient, payout_id: str, payouts: Sequence[Payout], timeout_seconds: float, *, is_sent: bool = False
 ) -> list[PayoutResult]:
     """Each payout succeeds or fails by itself. After LedgerUnavailableError, repeat them all."""
     if len({payout.worker_id for payout in payouts}) < len(payouts):
@@ -117,7 +117,7 @@ async def pay_out_earnings(
     async def pay_out(payout: Payout) -> PayoutResult:
         try:
             await client.execute(
-                WithdrawEarnings("payout", payout.worker_id, payout_id, payout.amount), timeout_seconds
+                WithdrawEarnings("payout", payout.worker_id, payout_id, payout.amount, is_sent), timeout_seconds
             )
         except LedgerError as error:
             return PayoutResult(payout.worker_id, payout.amount, error.code, error.message)

@@ -158,3 +158,14 @@ async def test_ledger_audit_reports_reversals_that_have_created_credits(ledger, 
 
     expected = f"wallet_id=bob: its reversed receipts have gain={BUDGET + 1}, but budget={BUDGET}"
     assert (await ledger.execute(protocol.Audit())).violations == [expected]
+
+
+async def test_sent_payout_of_withheld_pay_is_stored_once(fleet):
+    payout = protocol.WithdrawEarnings("payout", "ann", "week-1", 80, is_sent=True)
+    await settle_long_stream(fleet, 50, ["ann"], 50)
+    await fleet.ledger.execute(payout)
+    await settle_long_stream(fleet, 20, ["ann"], 20)
+
+    (account,) = (await fleet.ledger.execute(payout)).accounts
+
+    assert (account.paid_out, account.balance, account.withheld) == (50, 20, 20)

@@ -44,3 +44,8 @@ def deduct_clawback(state: LedgerState, worker_id: str, amount: int) -> None:
     """A clawback takes withheld pay first."""
     if pay := state.audited_pay.get(worker_id):
         release_pay(state, worker_id, pay.released + amount)
+
+
+def limit_withheld_pay(state: LedgerState, worker_id: str, max_amount: int) -> None:
+    if pay := state.audited_pay.get(worker_id):
+        release_pay(state, worker_id, pay.earned - max_amount)

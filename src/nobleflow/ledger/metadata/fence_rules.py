@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from nobleflow.ledger.metadata.revocation_rules import format_key_subject
 from nobleflow.ledger.state import LedgerState
-from nobleflow.ledger.wallets.transfer_rules import get_transfer_key
+from nobleflow.ledger.wallets.transfer_rules import describe_worker, get_transfer_key, record_sent_payout
 from nobleflow.protocol.identifiers import SegmentId, build_receipt, encode_receipt, parse_receipt
 from nobleflow.protocol.ledger import (
     FencedOperation,
@@ -20,10 +20,12 @@ from nobleflow.protocol.ledger import (
     SetConcurrencyLimit,
     SetKeyLimits,
     WithdrawEarnings,
+    WorkerAccountList,
 )
 
 _UNKNOWN_WALLET_SUFFIX = " not_found"
 _OPERATOR_SUFFIX = " operator"
+_SENT_SUFFIX = " sent"
 
 _Apply = Callable[[LedgerState, FencedOperation], Result]
 
@@ -79,6 +81,8 @@ def list_fence_subjects(operation: FencedOperation) -> list[str]:
         subjects = subject, subject + _OPERATOR_SUFFIX
         unknown_wallet_subjects = (subject + _UNKNOWN_WALLET_SUFFIX for subject in subjects)
         return [*subjects, *unknown_wallet_subjects, format_release_subject(operation.wallet_id)]
+    if isinstance(operation, WithdrawEarnings) and operation.is_sent:
+        return [subject, subject + _SENT_SUFFIX]
     return [subject]
 
 
@@ -87,6 +91,8 @@ def raise_fence(state: LedgerState, subject: str) -> None:
 
 
 def apply_unless_fenced(state: LedgerState, operation: FencedOperation, apply: _Apply) -> Result:
+    if isinstance(operation, WithdrawEarnings) and operation.is_sent:
+        return _apply_sent_payout(state, operation)
     if isinstance(operation, Refund | WithdrawEarnings):
         return _apply_debit(state, operation, apply)
     subject = format_fence_subject(operation)
@@ -94,6 +100,17 @@ def apply_unless_fenced(state: LedgerState, operation: FencedOperation, apply: _
         return _build_attempt_error(operation.attempt, next_attempt)
     result = apply(state, operation)
     if isinstance(result, OperationError) or isinstance(operation, SetConcurrencyLimit | SetKeyLimits):
+        raise_fence(state, subject)
+    return result
+
+
+def _apply_sent_payout(state: LedgerState, operation: WithdrawEarnings) -> Result:
+    """Its row may have a smaller amount, or be absent. So fences keep every repeat from taking later earnings."""
+    subjects = list_fence_subjects(operation)
+    if subjects[-1] in state.fences:
+        return WorkerAccountList([describe_worker(state, operation.worker_id)])
+    result = record_sent_payout(state, operation)
+    for subject in () if isinstance(result, OperationError) else subjects:
         raise_fence(state, subject)
     return result
 

@@ -1,6 +1,8 @@
 """The rules that move credits other than by a settlement. A transfer applies once for its account, kind and id."""
 
-from nobleflow.ledger.audits.withheld_pay import deduct_clawback, get_withheld_amount
+from msgspec.structs import replace
+
+from nobleflow.ledger.audits.withheld_pay import deduct_clawback, get_withheld_amount, limit_withheld_pay
 from nobleflow.ledger.state import LedgerState, ReceiptRecord, TransferKey, Wallet, Withdrawals
 from nobleflow.ledger.wallets.key_rules import change_receipt_key
 from nobleflow.protocol.ledger import (
@@ -90,6 +92,18 @@ def withdraw_earnings(state: LedgerState, operation: WithdrawEarnings) -> Worker
             row.clawed_back += amount
             deduct_clawback(state, worker_id, amount)
     return _check_repeat(state, key, amount) or WorkerAccountList([describe_worker(state, worker_id)])
+
+
+def record_sent_payout(state: LedgerState, operation: WithdrawEarnings) -> WorkerAccountList | OperationError:
+    """The restore has lost the earnings beyond the balance, and the verdicts that released the withheld pay."""
+    worker_id = operation.worker_id
+    if get_transfer_key(operation) in state.transfers:
+        return withdraw_earnings(state, operation)
+    balance = describe_worker(state, worker_id).balance
+    if amount := min(operation.amount, balance):
+        limit_withheld_pay(state, worker_id, balance - amount)
+        return withdraw_earnings(state, replace(operation, amount=amount))
+    return WorkerAccountList([describe_worker(state, worker_id)])
 
 
 def restore_earnings(state: LedgerState, key: TransferKey, amount: int) -> None:
