@@ -171,3 +171,4 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [The ledger's identity](ledger-identity.md) | How routers tell a first start from a ledger without its disk, and the paths that a wrong version could take |
 | [Answers that wait for credits](waiting-for-credits.md) | How an answer waits for other streams' reservations without a timeout or a deadlock |
 | [The delivery of close reports](close-report-delivery.md) | Why a report outlives its client in a shared thread, and what a program's exit still loses |
+| [The steps of a restore](restore-steps.md) | Why the routers are stopped while transfers are repeated, and how stale reservations are found |

@@ -21,3 +21,4 @@ the exit. A child process needs a protocol that tells a complete input from a tr
 **Test.** The first three tests of `tests/integration/ledger/test_exports.py`.
 
 **Cost.** One short thread for each page of 500 receipts. `ledger status` does not report the hang; only the log does.
+On a frozen local file system, a primary that gets SIGTERM hands over, with a gap of 0.9 s, but its process exits only after the thaw.
