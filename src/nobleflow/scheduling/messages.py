@@ -86,6 +86,8 @@ class RequestSlot(RelayMessage, tag="s_request"):
     """The stream has the priority tier, so it gets a warm standby whatever its length."""
     needs_cache_holder: bool = False
     """Only that worker is of use, because any other would need a relay for no gain."""
+    max_uncached_token_count: int = 0
+    """An upper bound for a new stream's messages after those of `conversation_key`. It is 0 for token ids."""
 
 
 class OfferSlot(RelayMessage, tag="s_offer"):

@@ -44,6 +44,15 @@ def list_prefix_keys(generation_request: bytes) -> list[int]:
     return [key := zlib.crc32(content, key) for content in contents if content]
 
 
+def count_uncached_bytes(generation_request: bytes, key: int) -> int:
+    """Return the encoded size without the messages that `key` covers, or 0 if the prompt consists of token ids."""
+    if not (messages := _decode_prompt(generation_request).messages):
+        return 0
+    later_message_count = list_prefix_keys(generation_request)[::-1].index(key)
+    cached_messages = messages[: len(messages) - later_message_count]
+    return len(generation_request) - len(msgspec.msgpack.encode(cached_messages))
+
+
 def compute_cache_scope(wallet_id: str, worker_id: str) -> bytes:
     """It needs no state, however many wallets a worker serves. Two workers cannot match their scopes."""
     return hashlib.blake2s(f"{worker_id}\0{wallet_id}".encode(), digest_size=16).digest() if wallet_id else b""

@@ -69,6 +69,7 @@ class SlotAllocator:
         pool, max_seconds = self._directory.find_local_pool(request.pool_key), request.max_first_token_seconds
         if pool is None or self.is_draining:
             return OfferSlot(request.receipt, request.priority)
+        requested_pool = pool
         if isinstance(pool, CapablePool):
             if not pool.workers or pool.is_reserved(request.priority):
                 return OfferSlot(request.receipt, request.priority, denial="full")
@@ -88,6 +89,10 @@ class SlotAllocator:
         if isinstance(slot, str):
             if slot == "unsuitable" and limits_admission and request.expects_success:
                 pool.record_unsuitable_slots(request, now)
+            elif request.priority is Priority.RESUMPTION and not requested_pool.free_slot_count:
+                workers = (worker for worker in pool.workers if worker.stream_count and is_eligible(worker, request))
+                if any(workers) and not pool.has_lighter_wallet(request.wallet_id, now):
+                    requested_pool.record_waiting_reader(request.wallet_id, now)
             return OfferSlot(request.receipt, request.priority, denial=slot)
         worker, victim = slot
         cached_count *= worker is holder
@@ -226,10 +231,26 @@ class SlotAllocator:
         if request.priority is Priority.STANDBY:
             has_capacity = worker.idle_slot_count + worker.has_free_standby_slot > 0
         else:
-            has_capacity = worker.free_slot_count > 0 or worker.extra_token_count >= request.max_context_token_count > 0
+            has_capacity = worker.free_slot_count > 0 or _allows_extra_sequence(
+                pool, worker, request, holder.token_count
+            )
         if not has_capacity or worker.is_slow or not is_eligible(worker, request):
             return None, 0
         return worker, max(0, min(holder.token_count, request.context_token_count - 1))
+
+
+def _allows_extra_sequence(pool: WorkerPool, holder: WorkerState, request: RequestSlot, cached_count: int) -> bool:
+    """A handoff may try one that its estimate fits. Any other must come in its turn, and a new stream must fit."""
+    token_count = request.max_context_token_count
+    if not holder.extra_token_count >= token_count > 0:
+        return False
+    if POLICIES[request.priority].uses_extra_sequences:
+        return True
+    if request.max_uncached_token_count:
+        max_prompt_count = min(cached_count + request.max_uncached_token_count, pool.model.context_tokens)
+        token_count += max(0, max_prompt_count - request.context_token_count)
+    is_next = pool.count_awaited_slots(request.priority) <= pool.free_slot_count
+    return is_next and token_count <= holder.count_guaranteed_extra_tokens()
 
 
 def _prefers_holder(

@@ -34,6 +34,8 @@ class CapablePool:
         self.free_slot_count = 0
         self._demand: set[str] = set()
         """The receipts in the parent's `demand` that need the capability."""
+        self._waiting_reader_wallets: set[str] = set()
+        """Those in the parent's `waiting_reader_wallets` that need the capability."""
         self._headroom_remainder = 0.0
         self._kept_slot_count = 0
         """The headroom, and this pool's part of the other processes' demand."""
@@ -82,6 +84,10 @@ class CapablePool:
         self._demand.discard(receipt)
         self.parent.remove_demand(receipt)
 
+    def record_waiting_reader(self, wallet_id: str, now: float) -> None:
+        self._waiting_reader_wallets.add(wallet_id)
+        self.parent.record_waiting_reader(wallet_id, now)
+
     def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
         """The parent's choice may have no such worker."""
         return None if self._is_fleet_mixed else self.parent.select_emptier_pool(request, random)
@@ -89,7 +95,10 @@ class CapablePool:
     def count_available_slots(self, priority: Priority) -> int:
         """As the parent's, for a priority that may not use the headroom."""
         preemptible_count = sum(map(self._count_preemptible_jobs, POLICIES[priority].preempts))
-        return self.free_slot_count + preemptible_count - len(self._demand) - self._kept_slot_count
+        return self.free_slot_count + preemptible_count - self._count_withheld_slots()
+
+    def _count_withheld_slots(self) -> int:
+        return len(self._demand) + len(self._waiting_reader_wallets) + self._kept_slot_count
 
     def _count_preemptible_jobs(self, priority: Priority) -> int:
         return sum(worker.worker_id in self.workers for worker in self.parent.preemptible_jobs[priority].values())
@@ -99,7 +108,7 @@ class CapablePool:
         return (
             self._is_fleet_mixed
             and not POLICIES[priority].uses_headroom
-            and self.free_slot_count <= len(self._demand) + self._kept_slot_count
+            and self.free_slot_count <= self._count_withheld_slots()
             and self.count_available_slots(priority) <= 0
         )
 
@@ -109,6 +118,9 @@ class CapablePool:
     def check_fleet(self, others: PoolLoad, other_worker_count: int) -> None:
         """`others` is the sum over all other such pools, whose parents have `other_worker_count` workers."""
         self._demand &= self.parent.demand.keys()
+        self._waiting_reader_wallets = {
+            wallet_id for wallet_id in self._waiting_reader_wallets if wallet_id in self.parent.waiting_reader_wallets
+        }
         self._is_fleet_mixed = bool(
             self.workers and (self.other_worker_ids or others.worker_count < other_worker_count)
         )

@@ -81,6 +81,8 @@ class WorkerPool:
         self._unsuitable_requests: dict[str, tuple[tuple[str, ...], float]] = {}
         """By receipt, the excluded workers of a handoff that can use none of the free slots, and when to forget it."""
         self._lost_holds: ExpiringSet[str] = ExpiringSet(3 * EXHAUSTION_SECONDS)
+        self.waiting_reader_wallets: ExpiringSet[str] = ExpiringSet(EXHAUSTION_SECONDS)
+        """Each has a returning reader that was just denied a slot, and asks again within that time."""
         self._headroom_remainder = 0.0
         """The fraction of a slot that the pools with lower process ids leave of their headroom."""
         self.shares = WalletShares(config.max_first_token_seconds)
@@ -191,6 +193,8 @@ class WorkerPool:
     def record_grant(self, request: RequestSlot, worker: WorkerState) -> None:
         self._unsuitable_requests.pop(request.receipt, None)
         self._lost_holds.discard(request.receipt)
+        if request.priority is Priority.RESUMPTION:
+            self.waiting_reader_wallets.discard(request.wallet_id)
         worker.record_job(is_standby=request.priority is Priority.STANDBY)
         if request.priority is Priority.STANDBY:
             self._delay_budget -= worker.stream_count
@@ -220,6 +224,9 @@ class WorkerPool:
         """Its stream may be accepted and seek another slot. One is kept for it until gossip can carry that demand."""
         self._lost_holds.add(receipt, now)
 
+    def record_waiting_reader(self, wallet_id: str, now: float) -> None:
+        self.waiting_reader_wallets.add(wallet_id, now)
+
     def record_unsuitable_slots(self, request: RequestSlot, now: float) -> None:
         self._unsuitable_requests[request.receipt] = request.excluded_worker_ids, now + EXHAUSTION_SECONDS
 
@@ -235,12 +242,14 @@ class WorkerPool:
         """Carrying the remainders from pool to pool rounds the fleet's headroom once, and not once for each pool."""
         self._headroom_remainder = slot_count * self._config.headroom_share % 1
 
+    def count_awaited_slots(self, priority: Priority) -> int:
+        """Count the handoffs and the returning readers that precede a request of `priority`."""
+        slot_count = len(self.demand) + self._remote_demand_count + len(self._lost_holds)
+        return slot_count + len(self.waiting_reader_wallets) if priority > Priority.RESUMPTION else slot_count
+
     def count_available_slots(self, priority: Priority = Priority.ADMISSION) -> int:
-        """Return the slots that requests of `priority` may take after the handoffs; negative if those lack some."""
-        policy, available_count = (
-            POLICIES[priority],
-            self.free_slot_count - len(self.demand) - self._remote_demand_count - len(self._lost_holds),
-        )
+        """Return the slots that requests of `priority` may take after the awaited ones; negative if those lack some."""
+        policy, available_count = POLICIES[priority], self.free_slot_count - self.count_awaited_slots(priority)
         for preempted in policy.preempts:
             available_count += len(self.preemptible_jobs[preempted])
         if policy.uses_headroom:
@@ -264,6 +273,10 @@ class WorkerPool:
         if dominant_usage >= usage + 2:
             return "below_share"
         return "above_share" if dominant_usage or self.count_available_slots(priority) > 0 else "full"
+
+    def has_lighter_wallet(self, wallet_id: str, now: float) -> bool:
+        """Return whether a wallet that uses less has asked lately, and so gets the next slot."""
+        return self.shares.count_lighter_wallets(wallet_id, self.shares.compute_usage(wallet_id), now) > 0
 
     def _are_most_workers_late(self) -> bool:
         return 2 * sum(worker.is_silent or worker.is_overdue for worker in self.workers) >= len(self.workers)
@@ -342,6 +355,7 @@ class WorkerPool:
         fleet_slot_count = max(1, load.slot_count + others.slot_count)
         self._remote_demand_count = ceil(others.demand_count * load.slot_count / fleet_slot_count)
         self._lost_holds.remove_expired(now)
+        self.waiting_reader_wallets.remove_expired(now)
         self.shares.refresh_heaviest_wallet()
         self.list_reserved_worker_ids(now)
 

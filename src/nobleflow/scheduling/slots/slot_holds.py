@@ -15,6 +15,7 @@ from nobleflow.cluster.pool_load import build_pool_key
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import NewStream
 from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
+from nobleflow.scheduling.caches.keys import count_uncached_bytes
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Denial, JobReport, OfferSlot, Priority, RenewJob, RequestSlot, StopJob
 from nobleflow.scheduling.policy.priorities import RETRY_SECONDS
@@ -68,7 +69,7 @@ class SlotHolds:
         is_wallet_denied = (pool_key, request.wallet_id) in self._denied_wallets
         if not is_wallet_denied and (pool_key, _ALL_WALLETS) not in self._denied_wallets:
             return False
-        if (pool := self._directory.local_pools.get(pool_key)) is None:
+        if (pool := self._directory.find_parent_pool(pool_key)) is None:
             return False  # `models` has changed while the request waited.
         if not is_wallet_denied and self._directory.cache_index.find_conversation_key(request):
             return False  # It may get an extra sequence.
@@ -76,6 +77,7 @@ class SlotHolds:
         return denial is not None and (is_wallet_denied or denial != "below_share")
 
     def start_hold(self, receipt: str, request: NewStream, now: float) -> None:
+        key = self._directory.cache_index.find_conversation_key(request)
         slot_request = RequestSlot(
             receipt,
             build_pool_key(request.model, request.model_version),
@@ -83,8 +85,9 @@ class SlotHolds:
             Priority.ADMISSION,
             wallet_id=request.wallet_id,
             avoids_contention=True,
-            conversation_key=self._directory.cache_index.find_conversation_key(request),
+            conversation_key=key,
             max_context_token_count=request.prompt_token_estimate + request.max_tokens,
+            max_uncached_token_count=count_uncached_bytes(request.generation_request, key) if key else 0,
         )
         hold = self.holds[receipt] = Hold(slot_request, now + MAX_WAIT_SECONDS)
         self._acquire_slot(hold, now)
@@ -116,6 +119,10 @@ class SlotHolds:
     def has_slot(self, registry_id: ProcessId, offer: OfferSlot) -> bool:
         hold = self.holds.get(offer.receipt)
         return hold is not None and hold.slot == (registry_id, offer)
+
+    def has_remote_slot(self, receipt: str) -> bool:
+        slot = self.holds[receipt].slot
+        return slot is not None and slot[0] != self._outbox.local_id
 
     def check_timeouts(self, read_at: float, now: float) -> None:
         self._denied_wallets.remove_expired(now)

@@ -157,10 +157,18 @@ class WorkerState:
             return 0
         return self._count_unreserved_tokens()
 
-    def _count_unreserved_tokens(self) -> int:
+    def count_guaranteed_extra_tokens(self) -> int:
+        """As `extra_token_count`, but a job whose prompt the worker has not counted yet takes a whole slot's memory."""
+        return self._count_unreserved_tokens(trusts_estimates=False) if self.extra_token_count else 0
+
+    def _count_unreserved_tokens(self, *, trusts_estimates: bool = True) -> int:
         slot_token_count = self._shared_token_count // self._declared_slot_counts[0]
-        jobs = (job for job in self.jobs.values() if job.holds_slot and not job.is_standby)
-        return max(0, self._shared_token_count - sum(job.max_context_token_count or slot_token_count for job in jobs))
+        token_counts = (
+            job.max_context_token_count * (trusts_estimates or job.is_accepted) or slot_token_count
+            for job in self.jobs.values()
+            if job.holds_slot and not job.is_standby
+        )
+        return max(0, self._shared_token_count - sum(token_counts))
 
     @property
     def uses_extra_sequence(self) -> bool:

@@ -274,7 +274,7 @@ class Admission:
             pending.step, pending.held_at = _Step.JOURNALING, now
             pending.segment.append_record(pending.intent)
             if self._waitlist.queues:
-                self._waitlist.record_slot(pending.request, now)
+                self._waitlist.record_slot(pending.request, now, is_remote=self._holds.has_remote_slot(receipt))
         elif pending.step is _Step.RESERVED:
             self._accept_request(pending, now)
 

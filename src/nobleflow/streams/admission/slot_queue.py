@@ -29,6 +29,8 @@ class SlotQueue:
         self.backlog = RetryBacklog(now)
         self.next_search_at = -inf
         """When one of the requests may ask the other processes' pools again."""
+        self.extra_search_count = 0
+        """The requests that may ask them in the next check, because they have just had a slot."""
         self._wallet_queues: OrderedDict[str, deque[WaitingRequest]] = OrderedDict()
         self._request_count = 0
 
@@ -38,6 +40,10 @@ class SlotQueue:
     def list_wallets(self) -> list[str]:
         """In the order of their turns."""
         return list(self._wallet_queues)
+
+    def get_deadline(self, wallet_id: str) -> float:
+        """Return that of the wallet's next request."""
+        return self._wallet_queues[wallet_id][0].deadline
 
     def add_request(self, waiting: WaitingRequest) -> WaitingRequest | None:
         """Return the request for which there is no room: the newest of the wallet that has most."""

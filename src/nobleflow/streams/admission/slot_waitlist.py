@@ -10,6 +10,9 @@ from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import WorkerPool
 from nobleflow.streams.admission.slot_queue import SlotQueue, WaitingRequest
 
+_SEARCHES_PER_REMOTE_SLOT = 2
+"""The searches double in each check while they succeed, and return to one in `RETRY_SECONDS` when they fail."""
+
 
 class SlotWaitlist:
     def __init__(
@@ -35,8 +38,8 @@ class SlotWaitlist:
 
     def grant_slots_before(self, request: NewStream, now: float) -> None:
         """A new request must not take a slot that has become free since the last check."""
-        if queue := self.queues.get(pool_key := _get_pool_key(request)):
-            self._grant_local_slots(pool_key, queue, now)
+        if pool := self._directory.find_parent_pool(_get_pool_key(request)):
+            self._grant_local_slots(pool, now)
 
     def add_request(self, waiting: WaitingRequest, now: float) -> None:
         if (queue := self.queues.get(pool_key := _get_pool_key(waiting.request))) is None:
@@ -45,30 +48,44 @@ class SlotWaitlist:
         if excess := waiting if now >= waiting.deadline else queue.add_request(waiting):
             self._refuse_waiting_request(queue, excess, now)
 
-    def record_slot(self, request: NewStream, now: float) -> None:
+    def record_slot(self, request: NewStream, now: float, *, is_remote: bool) -> None:
         if (queue := self.queues.get(_get_pool_key(request))) is not None:
             queue.backlog.record_slot(now)
+            queue.extra_search_count += _SEARCHES_PER_REMOTE_SLOT * is_remote
 
     def check_timeouts(self, now: float) -> None:
-        for pool_key, queue in list(self.queues.items()):
+        if not self.queues:
+            return
+        for queue in list(self.queues.values()):
             for waiting in queue.take_expired_requests(now):
                 self._refuse_waiting_request(queue, waiting, now)
-            self._grant_local_slots(pool_key, queue, now)
-            if queue and now >= queue.next_search_at and self._can_start_request():
-                queue.next_search_at = now + RETRY_SECONDS
-                self._start_next_request(queue, queue.list_wallets()[0])
+        for pool in self._directory.local_pools.values():
+            self._grant_local_slots(pool, now)
+        for pool_key, queue in list(self.queues.items()):
+            self._search_remote_slots(queue, now)
             queue.backlog.remove_due_retries(now)
             if not queue and not queue.backlog:
                 del self.queues[pool_key]
 
-    def _grant_local_slots(self, pool_key: str, queue: SlotQueue, now: float) -> None:
-        if (pool := self._directory.local_pools.get(pool_key)) is None:
-            return
-        for _ in range(min(pool.count_available_slots(), len(queue))):
-            wallet_ids = (key for key in queue.list_wallets() if _has_first_claim(pool, key, now))
-            if not self._can_start_request() or (wallet_id := next(wallet_ids, None)) is None:
+    def _grant_local_slots(self, pool: WorkerPool, now: float) -> None:
+        """The queues of the pool's capabilities compete with its own, and the oldest of their next requests wins."""
+        for _ in range(min(pool.count_available_slots(), self.count_requests())):
+            turns = [
+                (queue, wallet_id)
+                for key in _list_open_pool_keys(pool)
+                if (queue := self.queues.get(key)) and (wallet_id := _find_next_wallet(pool, queue, now)) is not None
+            ]
+            if not turns or not self._can_start_request():
                 return
-            self._start_next_request(queue, wallet_id)
+            self._start_next_request(*min(turns, key=lambda turn: turn[0].get_deadline(turn[1])))
+
+    def _search_remote_slots(self, queue: SlotQueue, now: float) -> None:
+        search_count, queue.extra_search_count = max(queue.extra_search_count, now >= queue.next_search_at), 0
+        for _ in range(search_count):
+            if not queue or not self._can_start_request():
+                return
+            queue.next_search_at = now + RETRY_SECONDS
+            self._start_next_request(queue, queue.list_wallets()[0])
 
     def _start_next_request(self, queue: SlotQueue, wallet_id: str) -> None:
         if not (waiting := queue.take_request(wallet_id)).reader.is_closed:
@@ -79,11 +96,22 @@ class SlotWaitlist:
             self._refuse_request(waiting, queue.backlog.schedule_retry(waiting.request.wallet_id, now))
 
 
+def _list_open_pool_keys(pool: WorkerPool) -> list[str]:
+    """Leave out the capabilities whose workers have no slot for a new stream."""
+    capable_pools = pool.capable_pools.values()
+    return [
+        pool.key,
+        *(item.key for item in capable_pools if item.workers and not item.is_reserved(Priority.ADMISSION)),
+    ]
+
+
+def _find_next_wallet(pool: WorkerPool, queue: SlotQueue, now: float) -> str | None:
+    return next((wallet_id for wallet_id in queue.list_wallets() if _has_first_claim(pool, wallet_id, now)), None)
+
+
 def _has_first_claim(pool: WorkerPool, wallet_id: str, now: float) -> bool:
     """A lighter wallet may wait in another process, and would find no slot if this one took each at once."""
-    if pool.check_share(wallet_id, Priority.ADMISSION, now):
-        return False
-    return not pool.shares.count_lighter_wallets(wallet_id, pool.shares.compute_usage(wallet_id), now)
+    return not (pool.check_share(wallet_id, Priority.ADMISSION, now) or pool.has_lighter_wallet(wallet_id, now))
 
 
 def _get_pool_key(request: NewStream) -> str:
