@@ -37,3 +37,9 @@ We expected the tests' model of two layers to show the effect too. Its own dista
 ## Cost
 
 The probe took 18.6 s on that model and machine, whose build uses only SSE3. A worker pays it at each start of its server, which includes each resume of a worker that runs its own. No GPU was measured.
+
+## Check under faults
+
+Six servers with different options served eight wallets for 90 s, while servers and workers were killed and paused. A generated transformer, a sliding-window model and a recurrent one had three runs each, five of the nine audited.
+None of the 3,629 compared answers differed, and no server aborted. The runs were spread over the fixes, and the last of each model had all of them.
+One further run, before its fix, found a new abort: windows-1 in [`bugs/`](bugs). On Granite in float16, a server that counted as hidden passed with a `q8_0` cache, and was refused with `--rope-freq-scale 0.95`.
