@@ -46,7 +46,7 @@ class Process:
         reachability = Reachability(self._outbox, FakeMembership(), list)
         clock = SimpleNamespace(monotonic=lambda: self.now)
         self._registry = ReaderRegistry(
-            clock, self._outbox, reachability, None, Random(0), boot_id=1, request_replay=lambda _: None
+            clock, self._outbox, reachability, None, None, Random(0), boot_id=1, request_replay=lambda _: None
         )
         self._streams: dict[str, StreamInfo] = {}
 
