@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -17,12 +17,16 @@ LATER_WORK_SECONDS_PER_BYTE = 15e-9
 """For packing a prompt, journaling it and sending it to a worker. See journal/side-paths.md."""
 MAX_LARGEST_BODIES = 64
 """The limit on all bodies in flight, as a multiple of `max_request_bytes`."""
+MAX_FETCHES = 32
+"""Of stored prompts, whose size is known only once they are in memory."""
+MAX_FETCHES_PER_WALLET = 8
 
 
 @dataclass(slots=True)
 class _WalletBodies:
     reserved_bytes: int = 0
     decode_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    fetch_semaphore: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_FETCHES_PER_WALLET))
 
 
 class BodyLimiter:
@@ -33,6 +37,7 @@ class BodyLimiter:
         self._wallets: dict[str, _WalletBodies] = {}
         self._decode_lock = asyncio.Lock()
         self._decode_budget = TimeBudget()
+        self._fetch_semaphore = asyncio.Semaphore(MAX_FETCHES)
 
     def change_limit(self, old_max_request_bytes: int, new_max_request_bytes: int) -> None:
         self._free_bytes += MAX_LARGEST_BODIES * (new_max_request_bytes - old_max_request_bytes)
@@ -65,6 +70,12 @@ class BodyLimiter:
             wallet.reserved_bytes -= body_bytes
             if wallet.reserved_bytes == 0:
                 del self._wallets[wallet_id]
+
+    @contextlib.asynccontextmanager
+    async def limit_fetches(self, wallet_id: str) -> AsyncIterator[None]:
+        """Wait until a stored prompt may be fetched. The wallet must have reserved bytes."""
+        async with self._wallets[wallet_id].fetch_semaphore, self._fetch_semaphore:
+            yield
 
     async def decode_body(self, wallet_id: str, decode: Callable[[bytes], BodyT], body: bytes) -> BodyT:
         """Decode a reserved body. A large one can block the event loop for 0.2 s, so those share a time budget."""

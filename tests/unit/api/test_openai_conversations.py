@@ -1,10 +1,15 @@
 """Responses that refer to earlier ones."""
 
+import asyncio
+
 import msgspec
 import pytest
 
+from nobleflow.api.body_limiter import MAX_FETCHES_PER_WALLET, MAX_LARGEST_BODIES
+from nobleflow.api.openai import conversations
 from nobleflow.api.openai.conversations import MAX_ITEM_REFERENCES
 from nobleflow.protocol.generation import GenerationRequest
+from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, OTHER_API_KEY, Api, serve_api
 
 
@@ -107,3 +112,26 @@ async def test_cut_response_has_incomplete_details(api: Api, reason: str) -> Non
     api.stream_service.set_answer("A", end_reason=reason)
     response = await create_response(api, input="1")
     assert (response["status"], response["incomplete_details"]) == ("cancelled", {"reason": "steered"})
+
+
+async def test_waiting_follow_ups_refuse_no_request_and_fetch_few_prompts_at_once(api: Api, monkeypatch) -> None:
+    query_stream, may_fetch, queries = conversations.query_stream, asyncio.Event(), []
+
+    async def delay_query(*arguments, includes_prompt=False, **options):
+        queries.append(includes_prompt)
+        if includes_prompt:
+            await may_fetch.wait()
+        return await query_stream(*arguments, includes_prompt=includes_prompt, **options)
+
+    api.stream_service.set_answer("A")
+    response_id = (await create_response(api, input="1"))["id"]
+    monkeypatch.setattr(conversations, "query_stream", delay_query)
+    request_count = MAX_LARGEST_BODIES // 2 + 1
+    calls = [create_response(api, input="2", previous_response_id=response_id) for _ in range(request_count)]
+    tasks = list(map(asyncio.create_task, calls))
+    await wait_until(lambda: queries.count(False) == request_count or any(task.done() for task in tasks))
+    fetch_count = queries.count(True)
+    may_fetch.set()
+
+    assert {result["http_status"] for result in await asyncio.gather(*tasks)} == {200}
+    assert fetch_count == MAX_FETCHES_PER_WALLET

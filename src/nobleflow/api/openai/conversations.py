@@ -61,11 +61,12 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
         if remaining_bytes < 0:
             message = f"the body and what it refers to exceed max_request_bytes={context.max_request_bytes}"
             raise RequestError("too_large", message, "input")
+        reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, byte_count))
         messages.extend(referenced_messages)
 
     with reservations:
-        if body.previous_response_id or reference_count:  # Their size is known only once they are in memory.
-            reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, context.max_request_bytes))
+        if body.previous_response_id or reference_count:
+            reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, request.body_bytes))
         receipts = await _find_undeleted_receipts(request, wallet_id, body)
         if body.previous_response_id:
             summary = await _find_previous_response(request, wallet_id, body.previous_response_id, receipts)
@@ -173,7 +174,13 @@ async def _find_item(request: Request, wallet_id: str, item_id: str, receipts: s
 async def _find_ended_stream(request: Request, wallet_id: str, receipt: str, parameter: str) -> StreamSummary | None:
     """Return None for a stream that is unknown, expired or another wallet's."""
     try:
-        summary = await _wait_for_cancellation(request, wallet_id, receipt, includes_prompt=parameter != "input")
+        summary = await _wait_for_cancellation(request, wallet_id, receipt)
+        if summary.end and parameter != "input":
+            # The first query may have waited for a takeover, which must not delay the fetches of other requests.
+            async with request.context.body_limiter.limit_fetches(wallet_id):
+                summary, _ = await query_stream(
+                    request, receipt, wallet_id, includes_prompt=True, checks_deletion=False
+                )
     except RequestError as error:
         if error.code in ("not_found", "expired"):
             return None
@@ -183,16 +190,12 @@ async def _find_ended_stream(request: Request, wallet_id: str, receipt: str, par
     return summary
 
 
-async def _wait_for_cancellation(
-    request: Request, wallet_id: str, receipt: str, *, includes_prompt: bool
-) -> StreamSummary:
+async def _wait_for_cancellation(request: Request, wallet_id: str, receipt: str) -> StreamSummary:
     """Return the stream's summary. A response that its caller has just closed gets the time to end."""
     loop = asyncio.get_running_loop()
     deadline = loop.time() + MAX_RELEASE_WAIT_SECONDS
     while True:
-        summary, _ = await query_stream(
-            request, receipt, wallet_id, includes_prompt=includes_prompt, checks_deletion=False
-        )
+        summary, _ = await query_stream(request, receipt, wallet_id, checks_deletion=False)
         if summary.end or summary.info.is_background or loop.time() >= deadline:
             return summary
         await asyncio.sleep(_CANCELLATION_POLL_SECONDS)
