@@ -92,9 +92,14 @@ export class NobleflowClient {
   getAssignments(receipt: string): Promise<Assignment[]>;
   getReceipt(receipt: string): Promise<Receipt>;
   addRouterUrls(routerUrls: string | string[]): void;
-  getWallet(): Promise<{ balance: number; reserved: number; available: number }>;
+  getWallet(): Promise<{
+    balance: number;
+    reserved: number;
+    available: number;
+    key?: { balance: number; available: number; models: string[] | null; tokens_per_minute: number | null };
+  }>;
   listModels(): Promise<string[]>;
-  fetchJson(path: string, method?: "GET" | "POST"): Promise<unknown>;
+  fetchJson(path: string, method?: "GET" | "POST", hedgeAfterMs?: number | null): Promise<unknown>;
 }
 
 export function generateKey(): string;

@@ -118,8 +118,8 @@ export class NobleflowClient {
   }
 
   /** Sends an idempotent request without a body to the routers in turn. */
-  fetchJson(path, method = "GET") {
-    return this.#fetchDocument(path, { method }, null);
+  fetchJson(path, method = "GET", hedgeAfterMs = null) {
+    return this.#fetchDocument(path, { method }, hedgeAfterMs);
   }
 
   async #fetchDocument(path, options, hedgeAfterMs) {

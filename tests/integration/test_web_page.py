@@ -11,7 +11,10 @@ import pytest
 from nobleflow.client import AsyncClient
 from nobleflow.localcluster import LocalCluster, Wallet
 from nobleflow.localcluster.control import serve_control
+from nobleflow.protocol.credentials import sign_api_key
 from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.keys import KeyLimits
+from nobleflow.protocol.ledger import SetKeyLimits
 from tests.conftest import ClusterFactory
 from tests.support.javascript import run_script
 
@@ -186,3 +189,25 @@ async def test_phone_that_opened_the_page_during_an_outage_fails_over_and_follow
         cluster, "phoneAfterOutage", api_key=wallet.api_key, url=urls[0], router_urls=urls, page=page
     )
     await assert_turns_match_cluster(cluster, turns, wallet)
+
+
+async def test_limits_of_a_key_are_named_as_the_cause(start_cluster: ClusterFactory) -> None:
+    models = [{"name": "second", "fingerprint": "simulated-1", "context_tokens": 1000}]
+    cluster = await start_cluster(worker_count=2, router_options={"models": json.dumps(models)})
+    wallet, api_keys = await cluster.create_wallet(BALANCE), {}
+    for key_id, limits in [
+        ("tokens", KeyLimits(tokens_per_minute=300)),
+        ("models", KeyLimits(models=("second",))),
+        ("budget", KeyLimits(budget=5)),
+    ]:
+        await cluster.ledger_client.execute(SetKeyLimits(wallet.wallet_id, key_id, limits))
+        api_keys[key_id] = sign_api_key(cluster.secrets, wallet.wallet_id, key_id)
+    assert await run_page(cluster, "limitedKeys", api_keys=api_keys) == {}
+
+
+async def test_cancellation_is_shown_while_no_router_answers(cluster: LocalCluster) -> None:
+    assert await run_page(cluster, "cancelOffline") == {}
+
+
+async def test_operator_view_asks_another_router_while_its_own_is_silent(cluster: LocalCluster) -> None:
+    assert await run_page(cluster, "pausedOwnRouter") is True

@@ -399,10 +399,55 @@ export const recoveryScenarios = {
     return readTurns(page);
   },
 
+  /** Each of `api_keys` has one limit. */
+  async limitedKeys(page, { api_keys: apiKeys }) {
+    const useKey = async (apiKey) => {
+      await page.getByRole("button", { name: "Credentials" }).click();
+      await saveApiKey(page, apiKey);
+    };
+    await useKey(apiKeys.tokens);
+    await page.locator("#model").selectOption("nobleflow-sim");
+    await sendPrompt(page);
+    await assertRefusal(page, "more tokens than the API key may use in a minute. Turn off Long answers");
+
+    await useKey(apiKeys.models);
+    await page.waitForFunction(() => document.getElementById("model").value === "second");
+    await page.locator("#model").selectOption("nobleflow-sim");
+    await sendPrompt(page);
+    await assertRefusal(page, "The API key may not use nobleflow-sim. Choose another model");
+
+    await useKey(apiKeys.budget);
+    await sendPrompt(page);
+    await assertRefusal(page, "The API key's budget has 5 credits left. Have it raised, or turn off Long answers.");
+    await page.getByLabel("Long answers").uncheck();
+    await sendPrompt(page);
+    await page.locator(".advice", { hasText: "The answer stopped because the API key's budget is used up" }).waitFor();
+    return {};
+  },
+
+  async cancelOffline(page, parameters) {
+    await sendPrompt(page);
+    await waitForNewTokens(page, 1);
+    await controlNodes(parameters, "kill", ...parameters.router_ids);
+    await page.locator(".summary", { hasText: "retrying" }).waitFor();
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await page.locator(".summary", { hasText: "cancelling; keep this tab open" }).waitFor();
+    return {};
+  },
+
+  /** Returns whether the page asked another router while its own had not yet timed out. */
+  async pausedOwnRouter(page) {
+    await page.locator("#routers [data-state=serving]").nth(2).waitFor();
+    let heldRequest = null;
+    await page.route(`${new URL(page.url()).origin}/admin/status`, (route) => (heldRequest = route.request()));
+    await page.waitForRequest((request) => heldRequest && request !== heldRequest && request.url().includes("/admin/status"));
+    return heldRequest.failure() === null;
+  },
+
   async operatorWarnings(page, parameters) {
     const warning = page.locator("#operator-error");
     await page.locator("#routers [data-state=serving]").nth(2).waitFor();
-    await page.locator("#models tr", { hasText: /^nobleflow-simserving40%$/ }).waitFor();
+    await page.locator("#models tr", { hasText: /^nobleflow-simserving40%0$/ }).waitFor();
     await warning.waitFor({ state: "hidden" });
     await page.locator("#totals div", { hasText: /^Ledgeravailable$/ }).waitFor();
     await controlNodes(parameters, "kill", parameters.ledger_id);
@@ -410,6 +455,7 @@ export const recoveryScenarios = {
     await page.locator("#totals div", { hasText: /^Ledgerdown$/ }).waitFor();
     await controlNodes(parameters, "kill", ...parameters.router_ids);
     await warning.filter({ hasText: "No router answers" }).waitFor();
+    await page.locator("#totals div", { hasText: /^Ledger–$/ }).waitFor();
     return page.locator(".state").allTextContents();
   },
 

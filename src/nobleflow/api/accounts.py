@@ -5,6 +5,7 @@ from nobleflow.api.http.messages import Response
 from nobleflow.api.ledger_calls import call_ledger
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, RouteList
+from nobleflow.protocol.client_api import LimitedKey, Wallet
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import GetReceipts, GetWallets
 
@@ -13,11 +14,20 @@ routes = RouteList()
 
 @routes.add("GET", "/v1/wallet")
 async def get_wallet(request: Request) -> Response:
-    wallet_id = authorize_api_key(request).wallet_id
-    [wallet] = (await call_ledger(request.context, GetWallets([wallet_id]))).wallets
+    api_key = authorize_api_key(request)
+    wallet_id = api_key.wallet_id
+    result = await call_ledger(request.context, GetWallets([wallet_id], [(wallet_id, api_key.key_id)]))
+    [wallet] = result.wallets
     if wallet is None:
         raise RequestError("unauthorized", f"{wallet_id=} does not exist")
-    return build_json_response({"balance": wallet.balance, "reserved": wallet.reserved, "available": wallet.available})
+    document = Wallet(wallet.balance, wallet.reserved, wallet.available)
+    for key in result.keys:
+        if key.limits:
+            balance, available = key.limit_credits(wallet.balance, wallet.available)
+            document.key = LimitedKey(
+                max(balance, 0), max(available, 0), key.limits.models, key.limits.tokens_per_minute
+            )
+    return build_json_response(document)
 
 
 @routes.add("GET", "/v1/receipts/{receipt}")

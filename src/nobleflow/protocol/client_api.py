@@ -97,10 +97,20 @@ class Receipt(Struct):
     worker_share_percent: int = 100
 
 
-class Wallet(Struct):
+class LimitedKey(Struct):
+    """`balance` and `available` are the part of the wallet's that the key's budget leaves. Null means no limit."""
+
+    balance: int
+    available: int
+    models: tuple[str, ...] | None
+    tokens_per_minute: int | None
+
+
+class Wallet(Struct, omit_defaults=True):
     balance: int
     reserved: int
     available: int
+    key: LimitedKey | None = None
 
 
 class Assignment(Struct):

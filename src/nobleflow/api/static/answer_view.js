@@ -63,9 +63,9 @@ function createSummary(state) {
 
 function describeStatus({ end, isCancelled, isReconnecting, receipt, stall, texts }) {
   if (end) return end.description;
+  if (isCancelled) return isReconnecting ? "cancelling; keep this tab open until a router answers" : "cancelling";
   if (isReconnecting && !receipt) return "no router answers; check your connection; retrying";
   if (isReconnecting) return "no router can serve it now; retrying";
-  if (isCancelled) return "cancelling";
   return stall ?? (texts.length > 0 ? "streaming" : "waiting for tokens");
 }
 

@@ -3,7 +3,7 @@
 import { renderAnswer } from "./answer_view.js";
 import { ClusterMonitor } from "./cluster_monitor.js";
 import { createElement, getElement, showMessage } from "./dom.js";
-import { describeEmptyWallet, describeEnd, describeRefusal } from "./error_messages.js";
+import { describeEnd, describeExhaustion, describeRefusal } from "./error_messages.js";
 import { generateKey } from "./nobleflow.js";
 import { createScrollFollower } from "./scrolling.js";
 import { loadValue, saveValue } from "./storage.js";
@@ -57,7 +57,7 @@ export class Chat extends EventTarget {
     getElement("model").hidden = false;
     this.#setOpenTurn(null);
     for (const state of this.#states) this.#runTurn(state);
-    this.#monitor.refreshWallet();
+    this.#monitor.refreshWallet().then((wallet) => preferAllowedModel(wallet?.key?.models));
   }
 
   #sendPrompt() {
@@ -102,8 +102,7 @@ export class Chat extends EventTarget {
     turn.setAdvice(await describeEnd(this.#client, state));
     await turn.waitForSettlement();
     const wallet = await this.#monitor.refreshWallet();
-    const isEmpty = wallet?.available < (state.charge?.output_credits_per_token ?? 1);
-    if (state.end.reason === "length" && isEmpty) turn.setAdvice(describeEmptyWallet(wallet));
+    if (state.end.reason === "length") turn.setAdvice(describeExhaustion(wallet, state.charge?.output_credits_per_token ?? 1));
     this.#saveConversation();
   }
 
@@ -138,6 +137,13 @@ export class Chat extends EventTarget {
     if (focusedElement?.disabled || focusedElement?.hidden) getElement("prompt").focus();
     this.dispatchEvent(new Event("change"));
   }
+}
+
+/** The other models stay selectable, because the key's limits may change. */
+function preferAllowedModel(allowedNames) {
+  const picker = getElement("model");
+  if (!allowedNames || allowedNames.includes(picker.value)) return;
+  picker.value = [...picker.options].find((option) => allowedNames.includes(option.value))?.value ?? picker.value;
 }
 
 function listMessages({ prompt, texts }) {

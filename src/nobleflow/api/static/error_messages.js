@@ -26,10 +26,16 @@ export function isUnanswered(error) {
 export async function describeRefusal(client, request, error) {
   if (error.code === "unauthorized") return { message: WRONG_KEY };
   if (error.code === "insufficient_balance") return describeBalance(client, request);
+  if (error.code === "budget_exceeded") return describeBudget(client, request);
+  if (error.code === "model_not_allowed") return { message: `The API key may not use ${request.model}. Choose another model, or enter another key under Credentials.` };
   if (error.code === "concurrency_limit") return { message: "The wallet has too many open answers. Send again when one has ended." };
   if (error.code === "rate_limit_exceeded") return { message: "The API key has reached its limit for this minute. Send again later." };
   if (error.code === "content_policy_violation") {
     return { message: "The conversation breaks the service's content policy, and nothing was charged. Change the prompt, or start a new chat." };
+  }
+  if (error.code === "too_large" && error.message.includes("tokens_per_minute=")) {
+    const step = request.max_tokens ? "Turn off Long answers" : "Shorten the prompt, start a new chat";
+    return { message: `The request needs more tokens than the API key may use in a minute. ${step}, or have the key's limit raised.` };
   }
   if (error.code === "too_large") {
     return { message: "The conversation is too long for the model. Shorten the prompt, or start a new chat." };
@@ -75,7 +81,15 @@ export async function describeStall(client, model) {
   return "no worker is online; the answer ends unless one joins within 10 seconds";
 }
 
-export function describeEmptyWallet({ reserved }) {
+/** Explains why an answer stopped for lack of credits. Returns null if another token is affordable. */
+export function describeExhaustion(wallet, tokenCredits) {
+  if (wallet?.available < tokenCredits) return describeEmptyWallet(wallet);
+  if (!(wallet?.key?.available < tokenCredits)) return null;
+  if (wallet.key.balance < tokenCredits) return "The answer stopped because the API key's budget is used up. Have the budget raised.";
+  return `The answer stopped because the rest of the API key's budget is held by another answer. ${RELEASE_ADVICE}`;
+}
+
+function describeEmptyWallet({ reserved }) {
   if (!reserved) return "The answer stopped because the wallet is empty. Deposit credits.";
   return `The answer stopped because the remaining credits are held by another answer. ${RELEASE_ADVICE}`;
 }
@@ -94,6 +108,16 @@ async function describeBalance(client, request) {
   const isResolved = (observation) => observation.wallet?.available >= requiredCredits;
   if (isResolved({ wallet })) return { message: "The credits were held by another answer, and are free now. Send again." };
   return { message: describeMissingCredits(wallet, requiredCredits, request.max_tokens), isResolved };
+}
+
+async function describeBudget(client, request) {
+  const [wallet, requiredCredits] = await Promise.all([client.getWallet().catch(() => null), computeRequiredCredits(client, request)]);
+  const isResolved = (observation) => observation.wallet?.key?.available >= requiredCredits;
+  if (isResolved({ wallet })) return { message: "The API key's budget was held by another answer, and is free now. Send again." };
+  if (wallet?.key?.balance >= requiredCredits) return { message: `The API key's budget is held by another answer. ${RELEASE_ADVICE}`, isResolved };
+  const remainder = wallet?.key ? `${formatCount(wallet.key.balance)} credits` : "too few credits";
+  const step = request.max_tokens && wallet?.key?.balance !== 0 ? "Have it raised, or turn off Long answers" : "Have it raised, then send again";
+  return { message: `The API key's budget has ${remainder} left. ${step}.`, isResolved };
 }
 
 function describeMissingCredits(wallet, requiredCredits, maxTokens) {

@@ -3,15 +3,17 @@
 import { createElement, formatCount, getElement, showMessage, sleep, updateChildren } from "./dom.js";
 
 const POLL_MS = 1000;
-const STALE_AFTER_MS = 3000;
+// A router waits 1 s for the status of one that is silent.
+const HEDGE_AFTER_MS = 1200;
+const STALE_AFTER_MS = 4000;
 
 export async function runOperatorView(adminClient) {
   getElement("operator").hidden = false;
   for (;;) {
-    // A paused router fails a request only at its timeout.
+    // Paused routers fail a request only at its timeout.
     const staleTimer = setTimeout(showOperatorError, STALE_AFTER_MS);
     try {
-      const status = await adminClient.fetchJson("/admin/status");
+      const status = await adminClient.fetchJson("/admin/status", "GET", HEDGE_AFTER_MS);
       renderStatus(status);
       showMessage("operator-error", listWarnings(status).join("\n"));
     } catch (error) {
@@ -30,6 +32,7 @@ export function showOperatorError(error) {
   showMessage("operator-error", error?.status === 401 ? wrongToken : "No router answers. The figures are outdated.");
   getElement("operator").hidden = false;
   for (const state of getElement("operator").querySelectorAll(".state")) state.textContent = state.dataset.state = "unknown";
+  for (const figure of getElement("totals").querySelectorAll("dd")) figure.textContent = "–";
 }
 
 function listConfigWarnings(routers, values) {
@@ -82,8 +85,8 @@ function renderStatus({ routers, totals, models = [], stall_seconds: stalls }) {
 
 function createModelRow(model) {
   const load = model.slot_count ? `${Math.round((100 * model.used_slot_count) / model.slot_count)}%` : "–";
-  const title = `${formatCount(model.spare_slot_count)} spare slots, ${formatCount(model.denial_count)} requests without a slot`;
-  return createRow(model.model, model.state, title, [formatCount(model.worker_count), load]);
+  const title = `${formatCount(model.spare_slot_count)} spare slots`;
+  return createRow(model.model, model.state, title, [formatCount(model.worker_count), load, formatCount(model.denial_count)]);
 }
 
 function createRouterRow(router) {
