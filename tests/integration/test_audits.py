@@ -1,5 +1,7 @@
 """Audits on a running cluster: liars, an auditor and real clients, through crashes."""
 
+import asyncio
+
 import msgspec
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from nobleflow.protocol.generation import AUDITABLE, SIMULATED_MODEL
 from nobleflow.protocol.ledger import GetWorkerAudits
 from nobleflow.protocol.streams import StreamSummary
 from nobleflow.protocol.worker import Rejected
+from tests.support.certificates import create_certificates
 from tests.support.integration.audits import wait_for_verdicts
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.probe import build_done
@@ -165,3 +168,17 @@ async def test_auditor_refuses_invalid_options(tmp_path):
         (["--simulate", "--shard-index", 1], "must be less than"),
     ]:
         assert message in (await run_command("auditor", *arguments, expected_code=2)).stderr
+
+
+async def test_auditor_trusts_a_new_authority_for_routers_and_the_ledger(start_probe, tmp_path):
+    probe = await start_probe(router_options=ROUTER_OPTIONS, tls=True, worker_count=1)
+    (authority_directory := tmp_path / "old-authority").mkdir()
+    cluster, ca_file = probe.cluster, create_certificates(authority_directory).ca_file
+    auditor_start = asyncio.create_task(cluster.add_auditor({"tls_ca_file": str(ca_file)}))
+    await wait_until(lambda: cluster.auditors and "audits wait" in cluster.auditors[0].read_log(), 30)
+
+    with ca_file.open("a") as file:
+        file.write((cluster.directory.tls_directory / "ca.pem").read_text())
+
+    await auditor_start
+    await wait_for_verdicts(probe, probe.create_stream(60))

@@ -5,7 +5,9 @@ import json
 import openai
 import pytest
 
+from nobleflow.network.tls import create_server_context
 from nobleflow.protocol.generation import ModelConfig
+from tests.support.certificates import create_certificates
 from tests.support.integration import scripted_worker
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.probe import ENDLESS, PROMPT_TOKEN_IDS
@@ -123,3 +125,56 @@ async def test_loss_of_one_models_last_worker_is_reported_by_name(start_probe, m
         ("has_had_workers", "unused", 0),
     ]:
         assert f'nobleflow_pool_{name}{{model="{model}",process="0"}} {value}.0' in lines
+
+
+async def send_prompt(probe, router, text="Hello", api_key=None):
+    """Unlike `probe.send_request`, it returns a 503."""
+    body = {"model": probe.cluster.model, "input": text, "max_output_tokens": 16}
+    headers = {"Authorization": f"Bearer {api_key or probe.wallet.api_key}"}
+    async with probe.session.post(f"{router.url}/v1/responses", json=body, headers=headers) as response:
+        return response.status
+
+
+async def test_router_is_unready_only_while_its_service_fails_and_another_routers_may_work(start_probe):
+    async def fetch_failed_checks(router):
+        async with probe.session.get(f"{router.url}/readyz") as response:
+            return (await response.json())["failed_checks"]
+
+    async def wait_for_checks(expected):
+        async def has_checks():
+            return [await fetch_failed_checks(router) for router in probe.cluster.routers] == expected
+
+        await wait_until(has_checks, 30, interval_seconds=0.1)
+
+    async with serve_moderation() as service:
+        probe = await start_probe(worker_count=1, router_options={"moderation_url": service.url})
+        first_router, *other_routers = probe.cluster.routers
+        service.fixed_response = 500, b""
+        assert await send_prompt(probe, first_router) == 503
+        await wait_for_checks([["moderation"], [], []])
+
+        service.fixed_response = None
+        await wait_for_checks([[], [], []])
+
+        service.fixed_response = 500, b""
+        assert await send_prompt(probe, first_router) == 503
+        await wait_for_checks([["moderation"], [], []])
+        assert [await send_prompt(probe, router) for router in other_routers] == [503, 503]
+        await wait_for_checks([[], [], []])
+
+
+async def test_router_trusts_a_new_authority_for_its_moderation_service(start_probe, tmp_path):
+    (authority_directory := tmp_path / "new-authority").mkdir()
+    ca_file, cert_file, key_file = create_certificates(authority_directory)
+    async with serve_moderation(create_server_context(cert_file, key_file)) as service:
+        probe = await start_probe(worker_count=1, tls=True, router_options={"moderation_url": service.url})
+        router = probe.cluster.routers[0]
+        assert await send_prompt(probe, router) == 503
+
+        with (probe.cluster.directory.tls_directory / "ca.pem").open("a") as file:
+            file.write(ca_file.read_text())
+
+        async def is_served():
+            return await send_prompt(probe, router) == 200
+
+        await wait_until(is_served, 30, interval_seconds=0.2)

@@ -45,8 +45,9 @@ class ModerationService:
 
 
 @contextlib.asynccontextmanager
-async def serve_moderation():
+async def serve_moderation(tls_context=None):
     service = ModerationService()
+    await service.server.start_server(ssl=tls_context)
     async with service.server:
         yield service
         service.may_answer.set()

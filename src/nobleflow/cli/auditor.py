@@ -36,6 +36,7 @@ from nobleflow.cli.ledger_access import LedgerAccess
 from nobleflow.cli.option_groups import expand_option_groups
 from nobleflow.ledger.client import LEDGER_SERVICE, LedgerClient
 from nobleflow.network.addresses import parse_address
+from nobleflow.network.certificates import watch_authorities
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.event_loop import run_event_loop
 from nobleflow.network.link import LinkOptions
@@ -92,6 +93,7 @@ def run_auditor(
         require_tls_outside_loopback(host, has_tls=bool(ledger.tls_ca_file), allow_plaintext=allow_plaintext)
     secrets = read_secrets(secrets_file := resolve_secrets_file(ledger.secrets_file, ledger.data_dir))
     tls_context = create_client_context(ledger.tls_ca_file) if ledger.tls_ca_file else None
+    router_context = create_operator_context(ledger.tls_ca_file)
     options = LinkOptions(LEDGER_SERVICE, secrets, tls_context)
     open_scorer = partial(open_llama_scorer, program=llama_server_program, thread_count=threads)
     metrics = _start_metrics(metrics_address)
@@ -99,8 +101,11 @@ def run_auditor(
     async def audit_workers() -> None:
         async with AsyncExitStack() as stack:
             stack.enter_context(run_background_tasks([partial(watch_secrets, secrets_file, secrets)]))
+            if tls_context:
+                watch_file = partial(watch_authorities, ledger.tls_ca_file, [tls_context, router_context])
+                stack.enter_context(run_background_tasks([watch_file]))
             session = await stack.enter_async_context(aiohttp.ClientSession())
-            routers = RouterClient(session, urls, secrets, create_operator_context(ledger.tls_ca_file))
+            routers = RouterClient(session, urls, secrets, router_context)
             models, scorers = await _wait_for_models(routers), {}
             for name in [*model_files, *[SIMULATED_MODEL.name] * simulate]:
                 if name not in models:

@@ -26,6 +26,17 @@ _ALTERNATIVE_NAME_OID = b"\x55\x1d\x11"
 logger = logging.getLogger(__name__)
 
 
+async def watch_authorities(ca_file: str | Path | None, contexts: Sequence[ssl.SSLContext]) -> None:
+    """Add the new authorities of `ca_file` to `contexts`, until cancelled. A removed one stays trusted."""
+
+    def load_file() -> Callable[[], None]:
+        for context in contexts:
+            context.load_verify_locations(ca_file)  # OpenSSL locks the store, so handshakes may run meanwhile.
+        return lambda: None
+
+    await watch_certificates([ca_file], load_file)
+
+
 async def watch_certificates(
     files: Sequence[str | Path | None],
     load_files: Callable[[], Callable[[], None]],

@@ -18,6 +18,7 @@ from nobleflow.protocol.vocabulary import Vocabulary
 MAX_PENDING_CALLS = 256
 """Of one process. Each takes a descriptor of PUBLIC_RESERVED_DESCRIPTORS."""
 MAX_RESPONSE_BYTES = 1 << 20
+PROBE_TEXT = "user: Hello"
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +48,7 @@ class ModerationClient:
         get_vocabularies: Callable[[], Mapping[str, Vocabulary]],
     ) -> None:
         self._url = url
-        self.token, self.timeout_seconds = token, timeout_seconds
+        self.token, self.timeout_seconds, self.tls_context = token, timeout_seconds, tls_context
         self._get_vocabularies = get_vocabularies
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=MAX_PENDING_CALLS, ssl=tls_context),
@@ -56,7 +57,9 @@ class ModerationClient:
         )
         self._pending_counts: Counter[str] = Counter()
         """By wallet."""
-        self._is_failing = False
+        self.is_failing = False
+        self._probe_headers: dict[str, str] = {}
+        """Those of the last failed call, since the service may refuse ids that it does not know."""
         self.outcome_counts: Counter[str] = Counter()
 
     async def close(self) -> None:
@@ -74,17 +77,18 @@ class ModerationClient:
             raise RequestError("overloaded", "too many of the wallet's prompts are waiting for moderation")
         wallet_count = Counter([request.wallet_id])
         self._pending_counts += wallet_count
+        headers = {
+            "Nobleflow-Wallet-Id": request.wallet_id,
+            "Nobleflow-Key-Id": request.key_id,
+            "Nobleflow-Model": quote(request.model),
+        }
         try:
-            async with asyncio.timeout(self.timeout_seconds):
-                verdict = await self._fetch_verdict(request, text)
-        except (aiohttp.ClientError, OSError, ValueError) as error:
-            self._record_failure(error)
-            raise RequestError("unavailable", "the moderation service gave no verdict on the prompt") from None
+            verdict = await self._call_service(headers, text)
         finally:
             self._pending_counts -= wallet_count
-        if self._is_failing:
-            self._is_failing = False
-            logger.info("moderation service answers again")
+        if verdict is None:
+            self.outcome_counts["failed"] += 1
+            raise RequestError("unavailable", "the moderation service gave no verdict on the prompt")
         flagged_results = [result for result in verdict.results if result.flagged]
         self.outcome_counts["flagged" if flagged_results else "allowed"] += 1
         if flagged_results:
@@ -96,14 +100,25 @@ class ModerationClient:
             message = f"moderation has flagged the prompt (content_policy_violation): {categories}"
             raise RequestError("content_policy_violation", message)
 
-    async def _fetch_verdict(self, request: NewStream, text: str) -> _Verdict:
+    async def probe_service(self) -> None:
+        await self._call_service(self._probe_headers, PROBE_TEXT)
+
+    async def _call_service(self, headers: dict[str, str], text: str) -> _Verdict | None:
+        try:
+            async with asyncio.timeout(self.timeout_seconds):
+                verdict = await self._fetch_verdict(headers, text)
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            self._probe_headers = headers
+            self._record_failure(error)
+            return None
+        if self.is_failing:
+            self.is_failing = False
+            logger.info("moderation service answers again")
+        return verdict
+
+    async def _fetch_verdict(self, headers: dict[str, str], text: str) -> _Verdict:
         body = msgspec.json.encode({"input": text})
-        headers = {
-            "Nobleflow-Wallet-Id": request.wallet_id,
-            "Nobleflow-Key-Id": request.key_id,
-            "Nobleflow-Model": quote(request.model),
-            **({"Authorization": f"Bearer {self.token}"} if self.token else {}),
-        }
+        headers = headers | ({"Authorization": f"Bearer {self.token}"} if self.token else {})
         try:
             return await self._send_request(body, headers)
         except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError, aiohttp.ClientConnectionResetError):
@@ -122,8 +137,7 @@ class ModerationClient:
         return _decode_verdict(content)
 
     def _record_failure(self, error: Exception) -> None:
-        self.outcome_counts["failed"] += 1
-        if not self._is_failing:
-            self._is_failing = True
+        if not self.is_failing:
+            self.is_failing = True
             reason = str(error) or f"no response within moderation_timeout_seconds={self.timeout_seconds}"
             logger.warning("moderation service failed", extra={"reason": reason})

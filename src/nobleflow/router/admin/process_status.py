@@ -43,6 +43,7 @@ class RuntimeMetrics(Struct, kw_only=True):
     served_models: list[str] = []
     """The configured models that have had a worker on any router."""
     moderation_counts: dict[str, int] = {}
+    is_moderation_failing: bool = False
 
 
 class SegmentHealth(Struct):

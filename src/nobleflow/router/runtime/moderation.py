@@ -1,13 +1,21 @@
-"""Creates a process's moderation client from the settings."""
+"""Creates a process's moderation client from the settings, and checks whether its service works."""
 
+import asyncio
+import random
 from pathlib import Path
 
 from nobleflow.api.moderation.interface import Moderator
+from nobleflow.cluster.membership import Membership
+from nobleflow.network.certificates import watch_authorities
 from nobleflow.network.errors import ConfigError
 from nobleflow.network.files import read_text_file
 from nobleflow.network.tls import create_operator_context, use_standard_tls_engine
+from nobleflow.router.admin.peer_calls import GetStatus, PeerCaller
+from nobleflow.router.admin.process_status import ProcessStatus
 from nobleflow.router.config import RouterConfig
 from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
+
+PROBE_INTERVAL_SECONDS = 1.0
 
 
 def read_moderation_token(config: RouterConfig) -> str:
@@ -34,3 +42,46 @@ def create_moderator(config: RouterConfig, token: str, vocabularies: VocabularyF
         tls_context=use_standard_tls_engine(create_operator_context(config.tls_ca_file or None)),
         get_vocabularies=lambda: vocabularies.by_model,
     )
+
+
+class ModerationMonitor:
+    """While no router's service works, all stay ready, so that a load balancer still lets readers resume."""
+
+    def __init__(
+        self, moderator: Moderator | None, config: RouterConfig, membership: Membership, caller: PeerCaller
+    ) -> None:
+        self._moderator = moderator
+        self._config = config
+        self._membership = membership
+        self._caller = caller
+        self._working_router_id: str | None = None
+
+    @property
+    def has_failed_check(self) -> bool:
+        return bool(self._moderator and self._moderator.is_failing and self._working_router_id)
+
+    async def follow_authorities(self) -> None:
+        if self._moderator:
+            await watch_authorities(self._config.tls_ca_file, [self._moderator.tls_context])
+
+    async def probe_failed_service(self) -> None:
+        """One prompt may cause a failure, and a router that is not ready gets none that would show a recovery."""
+        while moderator := self._moderator:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            if moderator.is_failing:
+                await moderator.probe_service()
+            self._working_router_id = await self._find_working_router() if moderator.is_failing else None
+
+    async def _find_working_router(self) -> str | None:
+        """Ask all processes of one other router: the last one that worked, or a random one."""
+        processes = [peer.info for peer in self._membership.list_peers() if peer.is_alive]
+        if not (router_ids := {info.router_id for info in processes} - {self._config.router_id}):
+            return None
+        router_id = self._working_router_id or random.choice(sorted(router_ids))
+        process_ids = [info.process_id for info in processes if info.router_id == router_id]
+        statuses = await self._caller.call_processes(process_ids, GetStatus())
+        is_working = all(
+            isinstance(status, ProcessStatus) and not (status.failed_checks or status.runtime.is_moderation_failing)
+            for status in statuses
+        )
+        return router_id if statuses and is_working else None

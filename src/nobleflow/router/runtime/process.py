@@ -84,7 +84,7 @@ from nobleflow.router.runtime.garbage_collection import run_collections
 from nobleflow.router.runtime.ledger_id import JOIN_TIMEOUT_SECONDS, inherit_ledger_id, load_known_ledger
 from nobleflow.router.runtime.ledger_progress import read_progress, store_progress
 from nobleflow.router.runtime.loop_monitor import LoopMonitor
-from nobleflow.router.runtime.moderation import create_moderator
+from nobleflow.router.runtime.moderation import ModerationMonitor, create_moderator
 from nobleflow.router.runtime.retirement import announce_missing_members, restore_lost_processes, wait_for_retirement
 from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
@@ -211,6 +211,9 @@ class RouterProcess:
             self._driver.membership,
             self._driver.caller,
         )
+        self._moderation_monitor = ModerationMonitor(
+            self._api_context.moderator, config, self._driver.membership, self._driver.caller
+        )
         find_routers = partial(find_unconfirmed_routers, self._info, self._driver.membership, self._driver.caller)
         self._api_context.find_unconfirmed_routers = lambda entry: find_routers(CheckRevocation(entry))
         self._enforced_version: object = None
@@ -258,6 +261,8 @@ class RouterProcess:
             run_collections,
             partial(self._config_channel.follow_states, self._apply_config),
             partial(reload_certificates, config, self._security, self._accepted_files, self._use_public_certificate),
+            self._moderation_monitor.follow_authorities,
+            self._moderation_monitor.probe_failed_service,
             self._repeat_revocations,
             self._revocation_sync.follow_peers,
             self._revocation_sync.follow_renewals,
@@ -525,6 +530,8 @@ class RouterProcess:
         # While no router has the ledger, all stay ready, so that a load balancer still lets readers resume.
         if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS and self._revocation_sync.has_peer_with_ledger():
             failed_checks.append("ledger")
+        if self._moderation_monitor.has_failed_check:
+            failed_checks.append("moderation")
         peers = self._driver.membership.list_peers()
         clients, workers = self._driver.client_connections, self._driver.worker_connections
         return ProcessStatus(
@@ -563,5 +570,6 @@ class RouterProcess:
                 dropped_log_record_count=self._log_handler.dropped_record_count,
                 served_models=self._served_models.select_models(model.name for model in self._config.models),
                 moderation_counts=dict(moderator.outcome_counts) if (moderator := self._api_context.moderator) else {},
+                is_moderation_failing=moderator is not None and moderator.is_failing,
             ),
         )
