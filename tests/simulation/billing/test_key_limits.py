@@ -81,7 +81,9 @@ def test_headers_show_both_rates_and_retry_after_is_long_enough(api, is_streamin
 def test_open_streams_hold_their_max_tokens_and_use_only_what_they_deliver():
     cluster = start_cluster(tokens_per_minute=1000)
 
-    first_outcomes = finish_requests(cluster, *(send_request(cluster, index, max_tokens=380) for index in range(3)))
+    # These answers outlast the third request's wait for a settlement.
+    first_requests = [send_request(cluster, index, max_tokens=380, answer_length=60) for index in range(3)]
+    first_outcomes = finish_requests(cluster, *first_requests)
     second_outcomes = finish_requests(cluster, *(send_request(cluster, index, max_tokens=380) for index in range(2)))
 
     assert (sorted(first_outcomes), second_outcomes) == (["rate_limit_exceeded", "stop", "stop"], ["stop", "stop"])

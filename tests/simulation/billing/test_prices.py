@@ -1,14 +1,18 @@
 """Prices, and the partial reservations of wallets with few credits."""
 
 import copy
+import dataclasses
 
 import pytest
 from msgspec.structs import replace
 
 from nobleflow.protocol.generation import SIMULATED_MODEL
+from nobleflow.protocol.keys import KeyLimits
+from nobleflow.protocol.ledger import SetKeyLimits, Settle
 from nobleflow.protocol.prices import ModelPrice
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.ledger import LedgerLink
 from tests.simulation.cluster.sdk_calls import get_net_charge, wait_for_settlements
 
 PRICE = ModelPrice(3, worker_share_percent=50, prompt_credits_per_thousand_tokens=250)
@@ -158,3 +162,47 @@ def test_answer_whose_reservation_a_restore_has_lost_is_complete():
     cluster.run_until(lambda: client.is_finished)
 
     assert client.end == ("stop", 300)
+
+
+def test_each_closed_request_may_have_a_successor_that_waits():
+    cluster = start_cluster(4200)
+    for _ in range(3):
+        cluster.add_worker(slot_count=8)
+    cluster.advance_time(1.5)
+    fields = {"api": "chat", "max_tokens": 500, "router": cluster.routers[0]}
+    closed = [open_stream(cluster, **fields) for _ in range(8)]
+    cluster.run_until(lambda: all(client.token_times for client in closed))
+
+    for client in closed:
+        client.disconnect()
+    following = [open_stream(cluster, **fields | {"max_tokens": 400, "answer_length": 5}) for _ in range(8)]
+    cluster.run_until(lambda: all(client.is_finished for client in following))
+
+    assert [client.end for client in following] == [("stop", 5)] * 8
+
+
+def test_openai_request_waits_for_the_token_rate_that_a_closed_one_holds():
+    cluster = start_cluster(10**6)
+    closed = open_stream(cluster, api="chat", max_tokens=4096, is_sdk=True)
+    cluster.ledger.apply_operation(SetKeyLimits("small", closed.request.key_id, KeyLimits(tokens_per_minute=5000)))
+    cluster.run_until(lambda: closed.token_times)
+
+    closed.disconnect()
+    following = cluster.send_request(dataclasses.replace(closed.request, answer_length=5))
+    cluster.run_until(lambda: following.is_finished)
+
+    assert [response.status for response in following.responses] == [200]
+
+
+def test_native_request_is_not_refused_for_a_stream_that_has_just_ended(monkeypatch):
+    cluster, clients, settle = start_cluster(1500), [], LedgerLink.settle
+
+    def delay_settlement(link, operation, callback):
+        cluster.events.schedule(0.2 if isinstance(operation, Settle) else 0, settle, link, operation, callback)
+
+    monkeypatch.setattr(LedgerLink, "settle", delay_settlement)
+    for router in cluster.routers:
+        clients.append(client := open_stream(cluster, api="native", max_tokens=900, answer_length=3, router=router))
+        cluster.run_until(lambda client=client: client.is_finished, step_seconds=0.001)
+
+    assert [client.end for client in clients] == [("stop", 3)] * len(clients)

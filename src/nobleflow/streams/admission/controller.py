@@ -188,7 +188,7 @@ class Admission:
     def _start_request(self, request: NewStream, reader: Reader, *, is_key_unknown: bool = False) -> None:
         """A repeat must reach its stream before that is cancelled, so it waits for credits only with an unknown key."""
         if self._needs_precheck(request) and self._check_process() is None:
-            may_wait = request.waits_for_released_credits and (is_key_unknown or not request.may_be_repeat)
+            may_wait = is_key_unknown or not request.may_be_repeat
             callback = partial(self._receive_precheck, request, reader, may_wait)
             self._precheck.check_request(request, callback, may_wait=may_wait)
         else:
@@ -216,7 +216,7 @@ class Admission:
             reader.sink.report_key(key)
         if refusal is not None:
             self._precheck.record_refusal(request.wallet_id, self._context.clock.monotonic())
-            if _must_wait_for_credits(request, refusal, has_waited=has_waited):
+            if _must_wait_for_credits(refusal, has_waited=has_waited):
                 self._find_key(request, reader, partial(self._start_request, request, reader, is_key_unknown=True))
             else:
                 self._refuse_new_request(request, reader, describe_refusal(request, refusal, key))
@@ -328,7 +328,7 @@ class Admission:
             pending.segment.stop_accepting_streams()
         if result.status in ACCOUNT_REFUSALS:
             self._precheck.record_refusal(pending.request.wallet_id, now)
-            if _must_wait_for_credits(pending.request, result.status, has_waited=pending.has_waited):
+            if _must_wait_for_credits(result.status, has_waited=pending.has_waited):
                 self._start_request(pending.request, pending.reader, is_key_unknown=True)
             else:
                 # If a retry's precheck has found the credits, a concurrent request has reserved them since.
@@ -444,5 +444,5 @@ class Admission:
         reader.fail(error)
 
 
-def _must_wait_for_credits(request: NewStream, refusal: ReserveStatus, *, has_waited: bool) -> bool:
-    return request.waits_for_released_credits and not has_waited and refusal in RELEASABLE_REFUSALS
+def _must_wait_for_credits(refusal: ReserveStatus, *, has_waited: bool) -> bool:
+    return not has_waited and refusal in RELEASABLE_REFUSALS

@@ -9,7 +9,7 @@ from nobleflow.protocol.ledger import NEEDS_LOG_MESSAGE, ReserveStatus
 from nobleflow.protocol.streams import NewStream
 
 CREDIT_REFUSALS = "insufficient_balance", "budget_exceeded"
-RELEASABLE_REFUSALS = *CREDIT_REFUSALS, "concurrency_limit"
+RELEASABLE_REFUSALS = *CREDIT_REFUSALS, "concurrency_limit", "token_rate_limit"
 """The end of an open stream may remove their cause."""
 ACCOUNT_REFUSALS = *RELEASABLE_REFUSALS, "unauthorized", *get_args(KeyRefusal)
 """A read of the wallet predicts them."""

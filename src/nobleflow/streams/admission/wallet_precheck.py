@@ -37,7 +37,10 @@ _UNCHECKED_HOLDS_PER_STREAM = 0.03
 _CALM_SECONDS = 1.0
 """After this long without a refusal, one further request needs no read, so that an idle process makes none."""
 _RECHECK_INTERVAL_SECONDS = 0.2
+_SETTLEMENT_WAIT_SECONDS = 0.5
+"""A stream's end reaches its reader before its settlement reaches the ledger, so the next request can overtake that."""
 _MAX_WAITING_REQUESTS_PER_WALLET = 4
+"""Or one for each open stream, if those are more."""
 
 PrecheckCallback = Callable[[ReserveStatus | None, KeyAccount | None], None]
 
@@ -73,7 +76,8 @@ class WalletPrecheck:
         self, request: NewStream, callback: PrecheckCallback, *, may_wait: bool, ignores_open_streams: bool = False
     ) -> None:
         """Call back with the refusal that a reservation would get, or None, and the account of a limited key."""
-        deadline = self._clock.monotonic() + MAX_RELEASE_WAIT_SECONDS if may_wait else -inf
+        wait_seconds = MAX_RELEASE_WAIT_SECONDS if request.waits_for_released_credits else _SETTLEMENT_WAIT_SECONDS
+        deadline = self._clock.monotonic() + wait_seconds if may_wait else -inf
         self.request_count += 1
         checks, attempt = [_Check(request, callback, deadline, ignores_open_streams)], request.keyless_attempt
         if attempt and attempt.index:  # The wallet may need the refund of this retry.
@@ -124,16 +128,19 @@ class WalletPrecheck:
         request, (balance, available) = check.request, _get_credits(wallet, key)
         if refusal:
             is_blocked = refusal in RELEASABLE_REFUSALS
+        elif not request.waits_for_released_credits:
+            is_blocked = False
         elif is_extendable:
             price = request.price or DEFAULT_PRICE
             is_blocked = request.is_max_tokens_default and price.is_balance_blocked(balance, available)
         else:
             is_blocked = available < min(request.max_tokens, balance)  # The open reservations would lower its limit.
+        max_waiting_count = max(_MAX_WAITING_REQUESTS_PER_WALLET, wallet.open_reservation_count)
         return (
             is_blocked
-            and balance >= _get_required_credits(request)
+            and _predict_lasting_refusal(request, wallet, key) is None
             and self._clock.monotonic() < check.deadline
-            and len(self._waiting_checks.get(request.wallet_id, ())) < _MAX_WAITING_REQUESTS_PER_WALLET
+            and len(self._waiting_checks.get(request.wallet_id, ())) < max_waiting_count
         )
 
 
@@ -149,7 +156,7 @@ def _get_required_credits(request: NewStream) -> int:
 def _predict_lasting_refusal(request: NewStream, wallet: WalletInfo, key: KeyAccount | None) -> ReserveStatus | None:
     """Return only a refusal that the release of a closed request's credits would not end."""
     wallet = replace(wallet, available=wallet.balance, open_reservation_count=0)
-    return _predict_refusal(request, wallet, key and replace(key, reserved=0))
+    return _predict_refusal(request, wallet, key and replace(key, reserved=0, held_token_count=0))
 
 
 def _predict_refusal(request: NewStream, wallet: WalletInfo, key: KeyAccount | None) -> ReserveStatus | None:
