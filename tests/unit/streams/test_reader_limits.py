@@ -17,6 +17,7 @@ from nobleflow.dataplane.token_store import TokenStore
 from nobleflow.protocol.identifiers import build_receipt, get_segment_members
 from nobleflow.protocol.simulated_model import get_simulated_vocabulary
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
+from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.streams.billing.caller import Caller
 from nobleflow.streams.leader.subscriptions import Subscriptions, build_update
 from nobleflow.streams.messages import MAX_READERS_PER_RECEIPT, SHORT_BACKLOG_TOKENS, ReaderUpdate, Subscribe
@@ -65,6 +66,7 @@ class Process:
         self._streams[receipt] = StreamInfo(receipt, wallet_id, "model", 0, token_count, False, (), b"")
         sink = SimpleNamespace(is_call_attempt=False, first_reader_id=None, token_ids=[], outcomes=[], start=start)
         sink.end = sink.fail = sink.outcomes.append
+        sink.get_start_timeout = lambda: START_TIMEOUT_SECONDS
         sink.reader = self._registry.create_reader(wallet_id, 0, sink)
         sink.reader.bind_stream(receipt, PROCESS_ID, self.now)
         sink.reader.subscribe(self.now)
