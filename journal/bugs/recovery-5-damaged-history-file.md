@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `test_standbys_with_a_zeroed_and_an_empty_history_file_are_cloned`.
 
 **Cost.** None.
+
+**A regression on the way.** The fix of dependency-3 read the segment size from `pg_controldata`, which prints 0 for a zeroed file, and in PostgreSQL 18 warns only on stderr. This find's control showed that the node then
+restarted without end. A wrong checksum now makes the database unreadable, and `test_standby_with_a_zeroed_control_file_is_cloned` covers it.

@@ -142,3 +142,12 @@ async def test_standbys_with_a_zeroed_and_an_empty_history_file_are_cloned(start
         path.write_bytes(bytes(path.stat().st_size * is_zeroed))
         await cluster.restart(standby)
     await assert_balance(cluster, 121)
+
+
+async def test_standby_with_a_zeroed_control_file_is_cloned(start_cluster: ClusterFactory) -> None:
+    cluster, (_, standby, _) = await start_ledger(start_cluster)
+    psutil.Process(standby.pid).terminate()
+    await standby.wait_for_exit()
+    (standby.data_directory / "servers/postgres/global/pg_control").write_bytes(bytes(8192))
+    await cluster.restart(standby)
+    await assert_balance(cluster, 100)

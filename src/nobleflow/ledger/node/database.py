@@ -208,15 +208,14 @@ class LocalDatabase:
         return await self._read_control_value("Latest checkpoint's REDO WAL file")
 
     async def _read_control_value(self, name: str) -> str:
-        control_text = await self._read_control_data()
-        if "WARNING" in control_text or not (match := re.search(rf"^{name}: +(\w+)$", control_text, re.MULTILINE)):
-            raise ServerError(f"the pg_control of directory={self._directory} is damaged")
+        if not (match := re.search(rf"^{name}: +(\w+)$", await self._read_control_data(), re.MULTILINE)):
+            raise ServerError(f"the pg_control of directory={self._directory} has no {name=}")
         return match[1]
 
     async def _read_control_data(self) -> str:
         control_text, errors = await self._launcher.run_short_tool([self._binaries / "pg_controldata", self._directory])
-        if not control_text:
-            raise ServerError(errors)
+        if not control_text or "CRC checksum" in control_text + errors:  # Releases differ in where they warn.
+            raise ServerError(f"the pg_control of directory={self._directory} is unreadable: {errors[:200]}")
         return control_text
 
     async def _identify_system(self) -> str:

@@ -32,7 +32,9 @@ from nobleflow.ledger.storage.postgres_commit_log import (
     VERIFY_COMMITS,
     create_commit_log,
     freeze_old_rows,
+    has_outdated_commit_log,
     is_commit_log_damage,
+    upgrade_commit_log,
     verify_commit_log,
 )
 from nobleflow.ledger.storage.postgres_connections import (
@@ -146,6 +148,10 @@ class PostgresStorage:
             if is_standby:
                 raise StandbyError("the database is a standby")
             self.is_new |= not has_schema
+            is_outdated = await has_outdated_commit_log(connection, self.damage.suspects)
+        if is_outdated:
+            async with self._handle_errors(None):
+                await upgrade_commit_log(connection)
         async with self._handle_errors(CONNECT_TIMEOUT_SECONDS):
             block_count = 0 if self._writer_index else OPEN_BLOCK_COUNT  # The service connects before its children.
             has_commit_log = await verify_commit_log(connection, self.damage.suspects, block_count)

@@ -13,7 +13,7 @@ from collections.abc import Collection
 import asyncpg
 
 from nobleflow.ledger.storage.interface import DamageError
-from nobleflow.ledger.storage.postgres_connections import LOCK_SCHEMA, open_transaction
+from nobleflow.ledger.storage.postgres_connections import LOCK_SCHEMA, execute_transaction, open_transaction
 
 VERIFY_COMMITS = "SELECT commit_log.verify_commits(0)"
 TRANSACTIONS_PER_BLOCK = 4096 * 4
@@ -25,6 +25,22 @@ OPEN_BLOCK_COUNT = 20
 
 _VERIFY_ALL_COMMITS = f"SELECT commit_log.verify_commits({2**31 - 1})"
 _LOST_COMMIT_MESSAGE = "pg_xact has lost a commit"
+# A snapshot's xmin ignores a VACUUM, which has an id while it truncates a table. So an earlier id may be in progress.
+_CREATE_EXTEND_BLOCK = """
+    -- Return the record `block`, extended by the finished transactions from `first_id` to before `end_id`.
+    CREATE OR REPLACE FUNCTION commit_log.extend_block(block commit_log.blocks, first_id bigint, end_id bigint)
+    RETURNS commit_log.blocks LANGUAGE plpgsql AS $$ DECLARE abort_count bigint := block.abort_count; BEGIN
+        WHILE first_id < end_id LOOP
+            CASE pg_xact_status(first_id::text::xid8)
+                WHEN 'aborted' THEN abort_count := abort_count + 1;
+                WHEN 'committed' THEN block := ROW(first_id, abort_count);
+                WHEN 'in progress' THEN EXIT;
+                ELSE NULL;
+            END CASE;
+            first_id := first_id + 1;
+        END LOOP;
+        RETURN block;
+    END $$"""
 _CREATE_SCHEMA = f"""
     CREATE SCHEMA commit_log;
     CREATE TABLE commit_log.blocks (last_id bigint NOT NULL, abort_count bigint NOT NULL);
@@ -55,19 +71,7 @@ _CREATE_SCHEMA = f"""
         END LOOP;
     END $$;
 
-    -- Return the record `block`, extended by the finished transactions from `first_id` to before `end_id`.
-    CREATE FUNCTION commit_log.extend_block(block commit_log.blocks, first_id bigint, end_id bigint)
-    RETURNS commit_log.blocks LANGUAGE plpgsql AS $$ DECLARE abort_count bigint := block.abort_count; BEGIN
-        WHILE first_id < end_id LOOP
-            CASE commit_log.is_aborted(first_id)
-                WHEN true THEN abort_count := abort_count + 1;
-                WHEN false THEN block := ROW(first_id, abort_count);
-                ELSE NULL;
-            END CASE;
-            first_id := first_id + 1;
-        END LOOP;
-        RETURN block;
-    END $$;
+    {_CREATE_EXTEND_BLOCK};
 
     -- Each record is true by itself, so parallel calls need no lock. A skipped block has no commit of a service.
     CREATE FUNCTION commit_log.record_commits() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE
@@ -96,6 +100,11 @@ _IS_CURRENT = f"obj_description(to_regnamespace('commit_log'), 'pg_namespace') =
 _IS_SUSPECTED = """EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('commit_log')
                            AND (relname = ANY($1::text[]) OR relfilenode::text = ANY($1::text[])))"""
 _IS_VALID = f"SELECT {_IS_CURRENT} AND NOT {_IS_SUSPECTED}"
+_IS_OUTDATED = f"""{_IS_VALID} AND EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('commit_log')
+                                           AND proname = 'extend_block' AND prosrc NOT LIKE '%in progress%')"""
+_LOWER_ABORT_COUNT = f"""least(abort_count, (
+    SELECT count(*) FROM generate_series(last_id - last_id % {TRANSACTIONS_PER_BLOCK}, last_id) AS id
+    WHERE commit_log.is_aborted(id)))"""
 _LEDGER_TABLES = """pg_class WHERE relkind = 'r' AND relname IN (
                         SELECT relname FROM pg_class WHERE relnamespace = 'mirror'::regnamespace
                     ) AND relnamespace IN ('mirror'::regnamespace, current_schema::regnamespace)"""
@@ -104,6 +113,20 @@ _LEDGER_TABLES = """pg_class WHERE relkind = 'r' AND relname IN (
 def is_commit_log_damage(error: DamageError) -> bool:
     """Nothing in this database can repair it."""
     return _LOST_COMMIT_MESSAGE in str(error)
+
+
+async def has_outdated_commit_log(connection: asyncpg.Connection, suspects: Collection[str]) -> bool:
+    return bool(await connection.fetchval(_IS_OUTDATED, list(suspects)))
+
+
+async def upgrade_commit_log(connection: asyncpg.Connection) -> None:
+    """Releases up to 0.6.0 may have counted a VACUUM as aborted. A lower count still exposes a lost commit."""
+    await execute_transaction(
+        connection,
+        f"""{LOCK_SCHEMA}; {_CREATE_EXTEND_BLOCK}; UPDATE commit_log.blocks SET abort_count = {_LOWER_ABORT_COUNT};
+            SELECT setval('commit_log.newest_block', last_id * {TRANSACTIONS_PER_BLOCK} + {_LOWER_ABORT_COUNT})
+            FROM commit_log.newest""",
+    )
 
 
 async def verify_commit_log(connection: asyncpg.Connection, suspects: Collection[str], block_count: int) -> bool:
