@@ -12,7 +12,7 @@ An ordinary request costs two tests of an empty dictionary.
 |---|---|
 | It waits 1 s | Clients hedge after 1.2 s, and each hedge would be another handshake and another entry. No wait helps a lasting overload. |
 | 64 requests, and the longest wallet's newest gives way | A full process frees about as many slots in that second. |
-| Local slots go out in each tick; other pools are asked for one request every 0.1 s | That is the rate at which refused requests already asked them. |
+| Local slots go out in each tick; other pools are asked for one request every 0.1 s | That is the rate at which refused requests already asked them. It proved too slow, and now [doubles while the searches succeed](bugs/routing-4-queue-ignores-remote-slots.md). |
 | A repeat looks up its key first | It may need no slot, and its stream is cancelled if it returns late. |
 | Accept the request, and send keepalives | Not built. Acceptance promises capacity, and reserves credits. |
 

@@ -103,6 +103,8 @@ class OfferSlot(RelayMessage, tag="s_offer"):
     is_proven: bool = False
     """The worker's last answer was not empty."""
     secret_id: str = ""
+    needs_renewal_stream: bool = False
+    """The pool can give few further standbys until one of its workers has completed a stream."""
 
 
 class JobMessage(RelayMessage):

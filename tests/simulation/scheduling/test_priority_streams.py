@@ -6,7 +6,11 @@ from math import inf
 import pytest
 
 from nobleflow.api.context import ApiContext
+from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
+from nobleflow.protocol.worker import Prepare
+from tests.simulation.cluster.behaviors import Trait
 from tests.support.simulation.warm_standbys import ANSWER_LENGTH, create_cluster, finish_stream, start_stream
+from tests.support.simulation.worker_scenarios import ATTRACTIVE_PROFILE, ServeNoStream, settle_stream
 
 
 @pytest.fixture(autouse=True)
@@ -20,6 +24,16 @@ def configure_routers(monkeypatch):
 def open_stream(cluster, service_tier="priority", prompt_length=1000, **fields):
     fields |= {"answer_length": ANSWER_LENGTH, "max_tokens": ANSWER_LENGTH, "prompt_length": prompt_length}
     return cluster.open_stream(router=cluster.routers[0], service_tier=service_tier, **fields)
+
+
+class CountPrompts(Trait):
+    def __init__(self):
+        self.receipts = set()
+
+    def filter_received(self, worker, frame):
+        if isinstance(frame, Prepare):
+            self.receipts.add(frame.receipt)
+        return [frame]
 
 
 def list_standby_receipts(cluster):
@@ -85,3 +99,36 @@ def test_new_stream_evicts_a_longer_ordinary_standby_before_that_of_a_priority_s
     start_stream(cluster, token_count=1, prompt_length=20)
 
     assert list_standby_receipts(cluster) == [priority_client.receipt]
+
+
+@pytest.mark.parametrize("router_indexes", [(0, 1, 2), (0, 0)], ids=["remote", "local"])
+def test_every_priority_stream_of_a_small_idle_fleet_gets_a_standby(router_indexes):
+    """The first worker is by far the best choice for each stream."""
+    cluster = create_cluster(0, warm_standbys="during_losses")
+    for index, router_index in enumerate(router_indexes):
+        profile = {"prefill_tokens_per_second": 1000} if index else ATTRACTIVE_PROFILE
+        cluster.add_worker(router=cluster.routers[router_index], **profile).max_slots = DEFAULT_MAX_SLOTS
+    cluster.advance_time(3)
+
+    job_counts = []
+    for _ in range(16):
+        client = cluster.open_stream(router=cluster.routers[0], service_tier="priority", answer_length=60)
+        cluster.advance_time(2)
+        job_counts.append(sum(client.receipt in worker.agent.jobs for worker in cluster.workers))
+        settle_stream(cluster, client)
+
+    assert job_counts == [2] * 16
+
+
+def test_worker_that_serves_no_stream_gets_few_prompts_of_priority_streams():
+    cluster = create_cluster(0, warm_standbys="during_losses")
+    cluster.add_worker(router=cluster.routers[0])
+    collector = cluster.add_worker(router=cluster.routers[1])
+    collector.max_slots, collector.behavior = DEFAULT_MAX_SLOTS, [collector_trait := CountPrompts(), ServeNoStream()]
+    cluster.advance_time(3)
+
+    for _ in range(16):
+        client = cluster.open_stream(router=cluster.routers[0], service_tier="priority", answer_length=40)
+        settle_stream(cluster, client)
+
+    assert len(collector_trait.receipts) == DEFAULT_MAX_SLOTS / 2 + 2

@@ -85,6 +85,8 @@ class SlotAcquirer:
         self.acquisitions: dict[str, _Acquisition] = {}
         """By receipt."""
         self._skipped_until: dict[tuple[ProcessId, str, Priority], float] = {}
+        self._renewal_registry_ids: dict[str, ProcessId] = {}
+        """By pool key, the process that gets the next priority stream, because its offer `needs_renewal_stream`."""
         self._queued_acquisitions: list[_Acquisition] = []
         self._reviewed_at = -inf
         self._deferred_read_at: float | None = None
@@ -115,6 +117,8 @@ class SlotAcquirer:
         if policy.retry_seconds is not None:
             self._queued_acquisitions.append(acquisition)
             self._outbox.request_flush()
+        elif (process_id := self._take_renewal_registry(request)) is not None:
+            self._send_wave(acquisition, [process_id], now)
         elif (process_id := self._find_holder_registry(request)) is not None:
             acquisition.holder_registry_id, acquisition.next_wave_at = process_id, now + _OFFER_TIMEOUT_SECONDS
             self._outbox.send(process_id, replace(request, needs_cache_holder=True))
@@ -137,6 +141,10 @@ class SlotAcquirer:
             if process_id is not None:
                 self._outbox.send(process_id, request)
 
+    def _take_renewal_registry(self, request: RequestSlot) -> ProcessId | None:
+        is_new_priority_stream = request.is_priority and request.priority is Priority.ADMISSION
+        return self._renewal_registry_ids.pop(request.pool_key, None) if is_new_priority_stream else None
+
     def _find_holder_registry(self, request: RequestSlot) -> ProcessId | None:
         holder = self._directory.cache_index.find_holder(request)
         return holder.registry_id if holder and holder.registry_id != self._outbox.local_id else None
@@ -146,6 +154,8 @@ class SlotAcquirer:
         acquisition = self.acquisitions.get(offer.receipt)
         if acquisition is None or offer.priority != acquisition.request.priority:
             return offer.worker_id is None
+        if offer.needs_renewal_stream:
+            self._renewal_registry_ids[acquisition.request.pool_key] = sender_id
         if offer.worker_id in acquisition.request.excluded_worker_ids:
             return False
         if offer.worker_id is not None:

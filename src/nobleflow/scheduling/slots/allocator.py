@@ -93,7 +93,8 @@ class SlotAllocator:
                 workers = (worker for worker in pool.workers if worker.stream_count and is_eligible(worker, request))
                 if any(workers) and not pool.has_lighter_wallet(request.wallet_id, now):
                     requested_pool.record_waiting_reader(request.wallet_id, now)
-            return OfferSlot(request.receipt, request.priority, denial=slot)
+            needs_stream = _needs_renewal_stream(pool, request)
+            return OfferSlot(request.receipt, request.priority, denial=slot, needs_renewal_stream=needs_stream)
         worker, victim = slot
         cached_count *= worker is holder
         seconds = _predict_ready_seconds(worker, request, cached_count, now)
@@ -120,6 +121,7 @@ class SlotAllocator:
             credential_id=session.connection.credential_id,
             is_proven=worker.history.is_proven,
             secret_id=session.connection.secret_id,
+            needs_renewal_stream=_needs_renewal_stream(pool, request),
         )
 
     def check_pools(self, now: float) -> None:
@@ -162,6 +164,11 @@ class SlotAllocator:
         kept_count = (
             policy.has_wallet_share and bool(pool.preemptible_jobs[Priority.UNREAD]) and pool.keeps_new_wallet_slot(now)
         )
+        if pool.free_slot_count > kept_count and (renewed_worker := _find_worker_for_renewal(pool, request)):
+            renewal = self._check_slot(pool, request, (renewed_worker, None), 0, now)
+            if not isinstance(renewal, str):
+                renewed_worker.history.record_renewal_stream()
+                return renewal
         slot: _Slot | None = None
         has_free_slot = pool.free_slot_count > kept_count or (policy.uses_extra_sequences and pool.extra_worker_count)
         worker = self._select_worker(pool, request, now) if has_free_slot else None
@@ -251,6 +258,18 @@ def _allows_extra_sequence(pool: WorkerPool, holder: WorkerState, request: Reque
         token_count += max(0, max_prompt_count - request.context_token_count)
     is_next = pool.count_awaited_slots(request.priority) <= pool.free_slot_count
     return is_next and token_count <= holder.count_guaranteed_extra_tokens()
+
+
+def _needs_renewal_stream(pool: WorkerPool, request: RequestSlot) -> bool:
+    return request.is_priority and request.priority is Priority.STANDBY and bool(pool.list_workers_for_renewal())
+
+
+def _find_worker_for_renewal(pool: WorkerPool, request: RequestSlot) -> WorkerState | None:
+    """Priority streams use up the allowance of standbys, so a new one goes to a worker that must renew it."""
+    if not request.is_priority or request.priority is not Priority.ADMISSION or request.needs_cache_holder:
+        return None
+    workers = (worker for worker in pool.list_workers_for_renewal() if worker.free_slot_count)
+    return next((worker for worker in workers if worker.decodes_quickly and is_eligible(worker, request)), None)
 
 
 def _prefers_holder(

@@ -1,6 +1,7 @@
 """The workers of one version of a model that are connected to this process. Only this class writes its fields."""
 
 from collections.abc import Collection, Iterable, Mapping
+from itertools import islice
 from math import ceil, inf
 from random import Random
 from statistics import median_low
@@ -304,6 +305,13 @@ class WorkerPool:
         if is_due := self.lends_ordinary_slots or self._standby_slot_count > 0 or now >= self._next_standby_review_at:
             self._next_standby_review_at = now + _CALM_STANDBY_REVIEW_SECONDS
         return is_due
+
+    def list_workers_for_renewal(self) -> list[WorkerState]:
+        """Return those that need a stream to get standbys again, unless two others can be each other's standby."""
+        allowed_workers = (worker for worker in self.workers if worker.history.allows_standby(worker.max_slots))
+        if any(islice(allowed_workers, 1, None)):
+            return []
+        return [worker for worker in self.workers if worker.history.needs_renewal_stream(worker.max_slots)]
 
     def _count_min_standby_tokens(self) -> int:
         """Return the shortest context that gets a standby here now, or 0 if none does."""

@@ -87,6 +87,7 @@ class SlotHolds:
             avoids_contention=True,
             conversation_key=key,
             max_context_token_count=request.prompt_token_estimate + request.max_tokens,
+            is_priority=request.is_priority,
             max_uncached_token_count=count_uncached_bytes(request.generation_request, key) if key else 0,
         )
         hold = self.holds[receipt] = Hold(slot_request, now + MAX_WAIT_SECONDS)

@@ -21,6 +21,7 @@ from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 _TOPIC = "quarantine"
 _MAX_HISTORY_COUNT = 50_000
 _STANDBYS_PER_ANSWER = 3
+_INITIAL_RENEWAL_STREAM_COUNT = 2
 _MAX_GAP_COUNT = 64
 _LOSS_MEMORY_SECONDS = 600.0
 _SEARCH_MEMORY_SECONDS = 60.0
@@ -35,6 +36,8 @@ class WorkerHistory:
     is_proven: bool = False
     """Its last completed answer was not empty."""
     granted_standby_count: int = 0
+    renewal_stream_count: int = 0
+    """The streams that it got only so that their completion would allow further standbys."""
     recent_job_count: float = 0.0
     """Jobs of any kind, with a weight that its pool lets decay."""
     counted_loss_at: float = -inf
@@ -110,6 +113,14 @@ class WorkerHistory:
 
     def allows_standby(self, max_slots: int) -> bool:
         return self.granted_standby_count < max_slots / 2 + _STANDBYS_PER_ANSWER * self.completed_job_count
+
+    def needs_renewal_stream(self, max_slots: int) -> bool:
+        """Such streams show it prompts too, so its completed answers also bound their number."""
+        max_stream_count = _INITIAL_RENEWAL_STREAM_COUNT + self.completed_job_count
+        return not self.allows_standby(max_slots) and self.renewal_stream_count < max_stream_count
+
+    def record_renewal_stream(self) -> None:
+        self.renewal_stream_count += 1
 
     def record_loss(self, connected_at: float, now: float) -> bool:
         """Return whether the loss counts toward the alarm, which a worker must not raise by reconnecting."""
