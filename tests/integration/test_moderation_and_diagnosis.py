@@ -163,6 +163,19 @@ async def test_router_is_unready_only_while_its_service_fails_and_another_router
         await wait_for_checks([[], [], []])
 
 
+async def test_flagged_prompts_of_an_empty_wallet_stop_reaching_the_service(start_probe):
+    async with serve_moderation() as service:
+        options = {"moderation_url": service.url, "moderation_timeout_seconds": 5}
+        probe = await start_probe(worker_count=1, router_options=options)
+        router, wallet = probe.cluster.routers[0], await probe.cluster.create_wallet(0)
+
+        async def is_refused_for_its_balance():
+            return await send_prompt(probe, router, FLAGGED_TEXT, wallet.api_key) == 402
+
+        assert await send_prompt(probe, router, FLAGGED_TEXT, wallet.api_key) == 400
+        await wait_until(is_refused_for_its_balance, 10, interval_seconds=0.5)
+
+
 async def test_router_trusts_a_new_authority_for_its_moderation_service(start_probe, tmp_path):
     (authority_directory := tmp_path / "new-authority").mkdir()
     ca_file, cert_file, key_file = create_certificates(authority_directory)

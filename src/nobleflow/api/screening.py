@@ -26,7 +26,11 @@ async def screen_request(request: Request, new_stream: NewStream) -> None:
         render_text = partial(render_prompt, vocabulary=vocabulary, max_bytes=context.max_request_bytes)
         # A long prompt takes memory and CPU time as a body does.
         with limiter.reserve_bytes(wallet_id, len(prompt)), request.deadline.suspend_timeout():
-            await moderator.check_prompt(new_stream, await limiter.decode_body(wallet_id, render_text, prompt))
+            try:
+                await moderator.check_prompt(new_stream, await limiter.decode_body(wallet_id, render_text, prompt))
+            except BaseException:  # That includes a caller who leaves before the verdict.
+                context.stream_service.record_screening_refusal(wallet_id)
+                raise
         request.moderation_ms = convert_to_milliseconds(loop.time() - parsed_at)
 
 

@@ -131,6 +131,9 @@ class Admission:
         else:
             callback(None, None)
 
+    def record_screening_refusal(self, wallet_id: str) -> None:
+        self._precheck.refused_wallet_ids.add(wallet_id, self._context.clock.monotonic())
+
     def count_requests_in_precheck(self) -> int:
         """Count those that wait for a read of their wallet or key, for room in the ledger's window, or for a slot."""
         waiting_count = self._waitlist.count_requests() if self._waitlist.queues else 0
