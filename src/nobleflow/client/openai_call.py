@@ -19,6 +19,8 @@ from nobleflow.client.inherited_sockets import trace_request
 from nobleflow.protocol.errors import REDIRECT_CODE
 
 _MAX_TIMED_OUT_CALLS = 1024
+_KEY_RETENTION_SECONDS = 60.0
+"""The SDK retries a timeout within 8 s, so a much later retry belongs to another call."""
 _ROUTE_PATTERN = re.compile(r".*(/(chat/completions|responses|models)(/.*)?)")
 """It finds the last route in a path. The base URL may have one too, and the SDK escapes the slashes of an id."""
 _RESUMABLE_ERROR_CODES = ("unavailable", "concurrency_limit")
@@ -52,6 +54,7 @@ class _RefusedResumptionError(_ErrorStatusError):
 class _TimedOutCall:
     digest: bytes
     key: str
+    expires_at: float
     is_retried: bool = False
 
 
@@ -62,7 +65,8 @@ class TimedOutCalls:
         self._entries: deque[_TimedOutCall] = deque(maxlen=_MAX_TIMED_OUT_CALLS)
 
     def add_call(self, request: httpx2.Request, key: str) -> _TimedOutCall:
-        self._entries.appendleft(entry := _TimedOutCall(_compute_digest(request), key))
+        entry = _TimedOutCall(_compute_digest(request), key, time.monotonic() + _KEY_RETENTION_SECONDS)
+        self._entries.appendleft(entry)
         return entry
 
     def discard_call(self, entry: _TimedOutCall) -> None:
@@ -73,7 +77,7 @@ class TimedOutCalls:
         if request.headers.get("X-Stainless-Retry-Count", "0") != "0":
             digest = _compute_digest(request)
             for entry in self._entries:
-                if entry.digest == digest:
+                if entry.digest == digest and time.monotonic() < entry.expires_at:
                     self._entries.remove(entry)
                     entry.is_retried = True
                     return entry.key

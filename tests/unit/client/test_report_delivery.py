@@ -3,11 +3,13 @@
 import asyncio
 import json
 import sys
+from unittest.mock import Mock
 
+import httpx2
 import openai
 import pytest
 
-from nobleflow.client import ApiError, AsyncClient
+from nobleflow.client import ApiError, AsyncClient, openai_call
 from tests.support.javascript import run_script
 from tests.support.unit.clients import (
     CLOSE_PATH,
@@ -143,3 +145,13 @@ async def test_background_call_keeps_its_key_while_an_attempt_has_an_unknown_out
     async with serve_responses(responses) as router:
         assert await create_background_response(language, router.url) == "receipt"
     assert (len(router.calls), len(set(router.calls))) == (3, key_count)
+
+
+@pytest.mark.parametrize(("delay_seconds", "expected"), [(8, "key"), (600, None)])
+def test_only_a_prompt_retry_gets_the_key_of_a_timed_out_call(monkeypatch, delay_seconds, expected):
+    monkeypatch.setattr(openai_call, "time", clock := Mock(monotonic=lambda: 0))
+    request = httpx2.Request("POST", "http://router.invalid/v1/responses", headers={"X-Stainless-Retry-Count": "1"})
+    (calls := openai_call.TimedOutCalls()).add_call(request, "key")
+    clock.monotonic = lambda: delay_seconds
+
+    assert calls.take_key(request) == expected
