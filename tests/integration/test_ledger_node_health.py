@@ -79,7 +79,7 @@ async def test_primary_with_a_damaged_page_switches_over(
     await replace_damaged_database(cluster, primary)
     await assert_balance(cluster, 877)
     assert (await wait_until_fully_replicated(cluster))[0] is not primary
-    assert cluster.ledger_client.known_ledger.rollback_count == 0
+    assert cluster.ledger_client.rollback_count == 0
 
 
 @pytest.mark.parametrize("table", ["batches", "transfers"])

@@ -69,7 +69,9 @@ def create_key(
     ledger: LedgerAccess,
     options: LimitOptions,
     wallet_id: IdArgument,
-    key_id: Annotated[str | None, declare_id_option("An existing id gives that key again. Default: a random one.")] = None,
+    key_id: Annotated[
+        str | None, declare_id_option("An existing id gives that key again. Default: a random one.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Create an API key that spends from a wallet. Only its id and its limits are stored."""

@@ -232,6 +232,10 @@ class LedgerClient:
             raise LedgerError(result)
         return result
 
+    @property
+    def rollback_count(self) -> int:
+        return self.known_ledger.rollback_count
+
     def get_cluster_version(self) -> int:
         """It is at least the ledger's once an operation has been answered."""
         return self._link_options.cluster_version.value

@@ -82,13 +82,13 @@ async def test_settlement_waits_for_the_return_of_its_ledger(database, empty_dat
         client.settle(Settle(reserve.receipt, 8, "worker", 8), results.append)
 
         async with run_service(empty_database.create_storage(), address):
-            await wait_until(lambda: client.known_ledger.rollback_count, 60)
+            await wait_until(lambda: client.rollback_count, 60)
             await asyncio.sleep(0.5)
             assert results == [] and client.get_outage_seconds()
 
         async with run_service(database.create_storage(), address):
             await wait_until(lambda: results, 60)
-    assert (results[0].status, client.known_ledger.rollback_count) == ("settled", 1)
+    assert (results[0].status, client.rollback_count) == ("settled", 1)
 
 
 async def test_backup_is_the_same_ledger_for_a_client_that_knows_only_the_id(database, address):
@@ -139,7 +139,7 @@ async def test_client_that_met_a_new_ledger_first_does_not_raise_the_real_one(
             await auditor.execute(GetWallets([]))
         assert options.cluster_version.value == NEWEST_VERSION
         async with run_service(earlier_database.create_storage(), address):
-            await wait_until(lambda: auditor.known_ledger.rollback_count, 60)
+            await wait_until(lambda: auditor.rollback_count, 60)
     assert await earlier_database.run_sql(SELECT_VERSION) == [(1,)]
 
 

@@ -35,7 +35,7 @@ async def test_lost_change_is_reported(database, allocate_port, operation, expec
         async with run_service(backup.create_storage(), port):
             await client.get_wallets(["alice"])
 
-    assert client.known_ledger.rollback_count == expected_rollback_count
+    assert client.rollback_count == expected_rollback_count
 
 
 async def test_lost_deposit_through_another_service_is_reported(postgres_database, allocate_port):
@@ -50,4 +50,4 @@ async def test_lost_deposit_through_another_service_is_reported(postgres_databas
         async with run_service(backup.create_storage(), port):
             await client.get_wallets(["alice"])
 
-    assert client.known_ledger.rollback_count == 1
+    assert client.rollback_count == 1

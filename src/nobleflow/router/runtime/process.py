@@ -566,7 +566,7 @@ class RouterProcess:
                 alive_peer_count=sum(peer.is_alive for peer in peers),
                 dead_peer_count=sum(not peer.is_alive for peer in peers),
                 ledger_outage_seconds=self._ledger.get_outage_seconds(),
-                ledger_rollback_count=self._known_ledger.rollback_count,
+                ledger_rollback_count=self._ledger.rollback_count,
                 dropped_log_record_count=self._log_handler.dropped_record_count,
                 served_models=self._served_models.select_models(model.name for model in self._config.models),
                 moderation_counts=dict(moderator.outcome_counts) if (moderator := self._api_context.moderator) else {},
