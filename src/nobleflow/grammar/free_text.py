@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from llguidance import LLMatcher
 
-from nobleflow.grammar.matcher import consume_bytes
+from nobleflow.grammar.reduced_matcher import ReducedMatcher
 from nobleflow.protocol.tools import CALL_SYNTAXES
 
 _TRIGGER_STARTS = {syntax.trigger[:1] for syntax in CALL_SYNTAXES.values() if syntax.allows_leading_text}
@@ -22,9 +22,9 @@ class LazyMatcher:
 
     __slots__ = ("_create_matcher", "_matcher", "_summary")
 
-    def __init__(self, create_matcher: Callable[[], LLMatcher]) -> None:
+    def __init__(self, create_matcher: Callable[[], LLMatcher | ReducedMatcher]) -> None:
         self._create_matcher = create_matcher
-        self._matcher: LLMatcher | None = None
+        self._matcher: LLMatcher | ReducedMatcher | None = None
         self._summary = b""
         """A short text that leads to the same state as the input so far."""
 
@@ -32,7 +32,7 @@ class LazyMatcher:
         if self._matcher is None and (summary := self._summarize_text(self._summary + data)) is not None:
             self._summary = summary
             return True
-        return consume_bytes(self._get_matcher(), data)
+        return self._get_matcher().consume_tokens(data)  # type: ignore[arg-type]
 
     def is_accepting(self) -> bool:
         return self._get_matcher().is_accepting()
@@ -46,10 +46,10 @@ class LazyMatcher:
     def _summarize_text(self, text: bytes) -> bytes | None:
         raise NotImplementedError
 
-    def _get_matcher(self) -> LLMatcher:
+    def _get_matcher(self) -> LLMatcher | ReducedMatcher:
         if self._matcher is None:
             self._matcher = self._create_matcher()
-            consume_bytes(self._matcher, self._summary)
+            self._matcher.consume_tokens(self._summary)  # type: ignore[arg-type]
         return self._matcher
 
 
@@ -70,7 +70,9 @@ class ReasoningMatcher(LazyMatcher):
 
     __slots__ = ("_end_marker", "_start_marker")
 
-    def __init__(self, create_matcher: Callable[[], LLMatcher], start_marker: bytes, end_marker: bytes) -> None:
+    def __init__(
+        self, create_matcher: Callable[[], LLMatcher | ReducedMatcher], start_marker: bytes, end_marker: bytes
+    ) -> None:
         super().__init__(create_matcher)
         self._start_marker, self._end_marker = start_marker, end_marker
 

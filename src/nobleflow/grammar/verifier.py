@@ -10,7 +10,8 @@ from llguidance import LLMatcher
 from nobleflow.grammar.free_text import FreeTextMatcher, LazyMatcher, ReasoningMatcher
 from nobleflow.grammar.messages import RUN_ENTRY, Failure, OpenMatcher, Verdicts, VerifyRuns
 from nobleflow.grammar.prototypes import PrototypeCache
-from nobleflow.protocol.grammars import find_reasoning_markers, starts_with_free_text
+from nobleflow.grammar.reduced_matcher import ReducedMatcher
+from nobleflow.protocol.grammars import find_reasoning_markers, remove_unnamed_tools, starts_with_free_text
 
 _FREE_SECONDS = 50e-6
 """A quicker run is not charged. An ordinary one takes a tenth of it."""
@@ -50,7 +51,7 @@ class Verifier:
         self._clock = clock
         self._status = status
         self._restart_timer = restart_timer
-        self._matchers: dict[int, tuple[LLMatcher | LazyMatcher, str]] = {}
+        self._matchers: dict[int, tuple[LLMatcher | LazyMatcher | ReducedMatcher, str]] = {}
         self._prototypes = PrototypeCache()
         self._paid_times: dict[str, float] = {}
         """When each account's share will have covered its CPU time."""
@@ -94,9 +95,9 @@ class Verifier:
         if opening.account in self._exhausted_accounts:
             return
         self._status[0], started_at = opening.matcher_id, self._clock.monotonic()
-        create_matcher = partial(self._prototypes.create_matcher, opening.wallet_id, opening.grammar)
+        create_matcher = partial(self._create_matcher, opening)
         start_marker, end_marker = find_reasoning_markers(opening.grammar)
-        matcher: LLMatcher | LazyMatcher
+        matcher: LLMatcher | LazyMatcher | ReducedMatcher
         if end_marker:
             matcher = ReasoningMatcher(create_matcher, start_marker, end_marker)
         else:
@@ -106,6 +107,12 @@ class Verifier:
         else:
             self._prototypes.clear()
         self._charge_account(opening.account, started_at)
+
+    def _create_matcher(self, opening: OpenMatcher) -> LLMatcher | ReducedMatcher:
+        create_matcher = partial(self._prototypes.create_matcher, opening.wallet_id)
+        if opening.answer and (grammar := remove_unnamed_tools(opening.grammar, opening.answer)) != opening.grammar:
+            return ReducedMatcher(create_matcher(grammar), partial(create_matcher, opening.grammar))
+        return create_matcher(opening.grammar)
 
     def _charge_account(self, account: str, started_at: float) -> float:
         """Return the time. Only the monotonic clock is cheap enough for every run, but it counts preemptions too."""

@@ -27,6 +27,8 @@ _JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_sepa
 _JSON_LEXEME = re.compile(r'"[^"]*"|[:,] |.')
 _STRING = r'"(?:[^"\\]|\\.)*"'
 _REASONING_RULE = re.compile(rf"\nreasoning\[lazy\]: (?:SPACE ({_STRING}) )?TEXT ({_STRING})\n")
+_CALL_RULE = re.compile(r"\ncall: \((.*)\) ")
+_CALL_ALTERNATIVE = re.compile(rf'"({TOOL_NAME_PATTERN})\\", [^|]*" (arguments_\d+)')
 _LENIENT_OPTIONS = {"lenient": True, "coerce_one_of": True}
 _TERMINALS = [r"TEXT: /[^\x00]*/", r"SPACE: /[\s\x1c-\x1f]*/"]
 """Readers write U+0000 for a trigger that is a control token. SPACE is what `str.lstrip` removes."""
@@ -90,6 +92,16 @@ def find_reasoning_markers(grammar: str) -> tuple[bytes, bytes]:
     """Return the start marker, which is empty if the prompt has it, and the end marker, or two empty ones."""
     start, end = match.groups('""') if (match := _REASONING_RULE.search(grammar)) else ('""', '""')
     return json.loads(start).encode(), json.loads(end).encode()
+
+
+def remove_unnamed_tools(grammar: str, answer: bytes) -> str:
+    """Keep the tools whose quoted names occur in `answer`, or else the first. If triggers include names, keep all."""
+    if not (rule := _CALL_RULE.search(grammar)) or not (alternatives := list(_CALL_ALTERNATIVE.finditer(rule[1]))):
+        return grammar
+    kept_alternatives = [item for item in alternatives if f'"{item[1]}"'.encode() in answer] or alternatives[:1]
+    removed_rules = {item[2] for item in alternatives} - {item[2] for item in kept_alternatives}
+    text = grammar[: rule.start(1)] + " | ".join(item[0] for item in kept_alternatives) + grammar[rule.end(1) :]
+    return "\n".join(line for line in text.split("\n") if line.partition(":")[0] not in removed_rules)
 
 
 def starts_with_free_text(grammar: str) -> bool:

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from random import Random
 from types import SimpleNamespace
 
 import jsonschema
@@ -16,7 +17,14 @@ from nobleflow.protocol.grammars import JSON_OBJECT_GRAMMAR, CallableTool, CallO
 from nobleflow.protocol.simulated_model import get_simulated_token
 from nobleflow.worker.simulated_grammar import GrammarSampler
 from tests.support.grammar_processes import StoppedClock
-from tests.support.structured_output import PEOPLE, REASONING_FORMATS, TOOL_FORMATS, TOOL_SCHEMAS, define_object
+from tests.support.structured_output import (
+    PEOPLE,
+    REASONING_FORMATS,
+    TOOL_FORMATS,
+    TOOL_SCHEMAS,
+    define_object,
+    write_random_answer,
+)
 
 
 @pytest.mark.parametrize(("uses_cpu", "expected_indexes"), [(True, [6, 8]), (False, [])], ids=["slow", "preempted"])
@@ -47,6 +55,46 @@ def test_cache_of_compiled_grammars_is_bounded_in_bytes(monkeypatch):
     for matcher_id, number in enumerate([0, 1, 2, 3, 4, 4, 0], 1):
         verifier.verify_runs(VerifyRuns([OpenMatcher(matcher_id, "a", "a", grammars[number], b"")], [], b"", b""))
     assert compiled_grammars == [*grammars, grammars[0]]
+
+
+def verify_answer(grammar, answer, opening_size):
+    """Return the failures, with the rest of `answer` in runs of three bytes."""
+    data = answer[opening_size:]
+    entries = b"".join(RUN_ENTRY.pack(1, min(end, len(data)), end >= len(data)) for end in range(3, len(data) + 4, 3))
+    request = VerifyRuns([OpenMatcher(1, "a", "a", grammar, answer[:opening_size])], [], entries, data)
+    return [
+        failure
+        for _, failure in Verifier(SHARED_LIMITS, StoppedClock(), [0], lambda: None).verify_runs(request).failures
+    ][:1]
+
+
+@pytest.mark.parametrize("tool_format", TOOL_FORMATS, ids=lambda item: item.name)
+def test_reopened_matcher_gives_the_verdict_of_the_full_grammar(tool_format):
+    random, tools = Random(0), list(itertools.starmap(CallableTool, TOOL_SCHEMAS.items()))
+    for reasoning, schema, is_required in itertools.product(REASONING_FORMATS, (None, PEOPLE), (False, True)):
+        includes_name = tool_format.name == "llama3" and not is_required
+        grammar = build_grammar(schema, CallOptions(tool_format, tools, is_required, True, includes_name), reasoning)
+        for _ in range(6):
+            answer = write_random_answer(grammar, random)
+            size, index = sorted(random.choices(range(len(answer) + 1), k=2))
+            for text in (answer, answer[:index], answer[:index] + b'"' + answer[index:]):
+                matcher = create_matcher(grammar)
+                is_valid = consume_bytes(matcher, text)
+                expected = [] if matcher.is_accepting() else [Failure.EARLY_STOP if is_valid else Failure.INVALID_TOKEN]
+                assert verify_answer(grammar, text, size) == expected, (text, size)
+
+
+def test_reopened_matcher_compiles_another_tool_only_for_its_call(monkeypatch):
+    schema_counts = []
+    monkeypatch.setattr(
+        prototypes, "create_matcher", lambda text: schema_counts.append(text.count("%json")) or create_matcher(text)
+    )
+    grammar = build_grammar(None, CallOptions(TOOL_FORMATS[0], [CallableTool(name, define_object()) for name in "abc"]))
+    first_call, second_call = (
+        b'<tool_call>\n{"name": "%b", "arguments": {}}\n</tool_call>' % name for name in (b"b", b"c")
+    )
+    assert (verify_answer(grammar, first_call, 30), schema_counts) == ([], [1])
+    assert (verify_answer(grammar, first_call + b"\n" + second_call, 30), schema_counts) == ([], [1, 1, 3])
 
 
 def write_answer(request, seed):
