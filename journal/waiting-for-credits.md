@@ -28,3 +28,12 @@ A service of 0.6.0 would drop the sums when it rewrites a row, so leaders send t
 - A waiting answer keeps its worker's slot, and repeats its extension in each periodic round. A paused one no longer does.
 - A reservation that nobody settles, as after a restore, lets an answer wait until `ledger release`. Its caller can cancel it.
 - A refusal is final only if the request was sent with the reservation used up, which can add one round before `length`.
+
+`benchmarks.ledger_batches --workloads limited --operations 12000` on three cores of a busy machine, in three alternating runs before and after that commit, which also has the fixes of keys' limits:
+
+| Batch size | µs of CPU for each operation before | After |
+|---|---|---|
+| 10 | 237, 256, 297 | 266, 293, 306 |
+| 400 | 38, 48, 53 | 36, 50, 51 |
+
+Large batches show no change. Small ones were 3 to 14% slower in each pair, but all runs grew slower in turn, and the later commit always ran second.
