@@ -1,0 +1,17 @@
+# saturation-1: streams whose clients had left made routers refuse new requests
+
+Status: fixed
+
+**Found by** an independent test of release 0.6.0 (run by a model).
+
+**How it showed.** With about 6,000 streams without a reader on each process, routers refused up to 89% of the peak's requests beside free slots. On a faster
+machine it took 1.25 times that density, and 35% were refused.
+
+**Cause.** A paused stream was never quiet, so each was checked four times a second, all in one pass. The shedder saw the late timers, and limited the readers.
+
+**Fix.** Such a stream is checked only for its next `UNREAD` record and its end, and [each pass is bounded](../bounded-passes.md). The same run then refused nothing.
+
+**Tests.** `test_stream_without_a_reader_is_checked_only_for_its_records_and_its_end` and `test_checks_beyond_the_budget_continue_in_later_passes`, in
+`tests/simulation/router/test_bounded_passes.py`.
+
+**What remains.** The stream still costs one record every 5 s.
