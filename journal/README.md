@@ -134,6 +134,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [JSON output](json-output.md) | A grammar that survives a handoff, and who samples |
 | [Tool calls and schemas](structured-output.md) | One grammar per request, verification in child processes, and calls parsed from the journal |
 | [Answers that fit their schema](exact-schemas.md) | Rewriting what llguidance enforces wrongly, a property test, and patterns that workers cannot follow |
+| [Reopening matchers](reopening-matchers.md) | Continuing hundreds of streams with different grammars after a takeover |
 | [Capabilities](capabilities.md) | Streams that only some workers can serve |
 | [llama-server prefill](llama-server-prefill.md) | Chunk sizes, the prompt cache and slots that share a context |
 | [Contexts on llama-server](llama-context-cache.md) | Saving slots for each wallet, a checkpoint that crossed wallets, and extra sequences |
