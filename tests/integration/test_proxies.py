@@ -149,6 +149,14 @@ class BalancedRouters:
         await (await self.open_stream(api_key, headers)).close()
         return [old != new for old, new in zip(counts, self.count_streams(), strict=True)].index(True)
 
+    async def count_cancelling_routers(self) -> int:
+        """Repeat one cancellation, and return how many routers have had a request."""
+        for _ in range(12):
+            with pytest.raises(openai.NotFoundError):
+                await self._sdk.post("/streams/unknown/cancel", cast_to=object)
+        rows = [line.split(",") for line in (await self._run_command("show stat")).splitlines()]
+        return sum(row[7] != "0" for row in rows if row[0] == "clients" and row[1] != "BACKEND")
+
     async def _run_command(self, command: str) -> str:
         reader, writer = await asyncio.open_connection("127.0.0.1", self._stats_port)
         with contextlib.closing(writer):
@@ -189,6 +197,10 @@ async def test_haproxy_sends_repeats_to_other_routers_than_the_keys(haproxy: Bal
     assert len(first_indexes) == 1
     for headers in ({"Idempotency-Key": "a"}, {"X-Stainless-Retry-Count": "1"}):
         assert len({await haproxy.find_router_index(headers=headers) for _ in range(12)}) == 3
+
+
+async def test_haproxy_does_not_hash_cancellations_to_the_keys_router(haproxy: BalancedRouters) -> None:
+    assert await haproxy.count_cancelling_routers() == 3
 
 
 async def test_haproxy_uses_live_routers_while_none_is_ready_and_hides_private_routes(
