@@ -333,7 +333,9 @@ def _accept_runs(
                 event = WriterEvent.FINISHED.value
         if event:
             writer.is_open = False
-            finish_code = run.finish_code if end == run_end else 0
+            # A run whose empty tokens were dropped still finishes. One that was cut does not.
+            is_run_finished = end == run_end or (event == WriterEvent.FINISHED.value and not deferred_count)
+            finish_code = run.finish_code if is_run_finished else 0
             event_count = append_event(events, event_count, event, writer.handle, finish_code)
         elif deferred_count:
             event_count = append_event(events, event_count, WriterEvent.GAP.value, writer.handle, 0)
