@@ -29,3 +29,15 @@ The comparison cannot show them. An upgrade restarts the service, and by then th
 | An empty wallet, a limit, a key's settings, an index entry | None | Cannot know. The manual says to compare the lists with the operator's records. |
 
 Replaying the spare batches too would show a loss in a page that has not been stored since. They last a minute on a busy ledger, so that was not built.
+
+## Cost
+
+These are single runs on PostgreSQL without other requests, on four cores that other tests shared. The two times are from separate runs.
+
+| Wallets | The replay alone | The whole audit, with its replay | Growth of the peak memory |
+|---|---|---|---|
+| 10,000 | 1.3 s | 2.2 s | 9 MB |
+| 1 million | 10.1 s | 10.5 s | 309 MB |
+| 10 million | 49.5 s | 64.5 s | 334 MB |
+
+So the replay is most of the audit of a ledger that has only wallets.

@@ -43,3 +43,16 @@ A WAL that ends in that page without an incomplete record causes a needless rest
 `benchmarks/ledger_timeline_sweep.py` ends the primary cleanly, inside a record, or inside a record at a segment's boundary. The last two are exact: during a transaction, the WAL writer flushes only whole pages of a record.
 The first version omitted the transaction. The statement's end then flushed the rest 10 ms later, and on a busy machine the harness repeated that race for up to 45 s.
 It then kills or stops the promoted node, the follower, both, or the returning primary at each step, and checks the deposits, the audit and the logs.
+
+All runs shared four cores with other tests.
+
+| Code | PostgreSQL 15 | PostgreSQL 18 |
+|---|---|---|
+| The two fixes above | 144 of 144 trials passed | 144 of 144 |
+| With the transaction in the harness | Stopped by [storage-2](bugs/storage-2-vacuum-counted-as-aborted.md) | The same |
+| With that bug's first fix | 128 passed, and then it stopped again | 144 of 144 |
+
+The whole sweep was not repeated after that bug's second fix. Release 0.6.0 failed both trials that it was given: one failover took 24 s and a clone, and the other had not recovered when it was ended after 100 s.
+
+In the first runs, the time from the primary's crash to the first deposit had a median of 0.28 s (0.19 to 0.75 s) if the WAL ended inside a record, and of 0.46 s (0.34 to 1.13 s) at a segment's boundary.
+Those standbys had just made a checkpoint. Under load, the restart also writes the dirty buffers and replays the WAL since the last checkpoint, which was not measured.

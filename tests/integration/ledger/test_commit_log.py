@@ -1,5 +1,6 @@
 """The record of commits must not report damage on an intact database."""
 
+import asyncio
 import contextlib
 
 import asyncpg
@@ -50,3 +51,22 @@ async def test_abort_count_that_an_earlier_release_has_overstated_is_corrected_o
     await postgres_database.run_sql(RAISE_ABORT_COUNT)
     with pytest.raises(DamageError, match="pg_xact has lost a commit"):
         await commit_transactions(postgres_database.dsn)
+
+
+async def test_vacuum_that_truncates_a_table_is_not_counted_as_aborted(postgres_database):
+    async def truncate_table():
+        for _ in range(60):
+            await pool.execute("INSERT INTO scratch SELECT generate_series(1, 1000); DELETE FROM scratch")
+            await pool.execute("VACUUM scratch")
+
+    await postgres_database.run_sql(SKIP_FIRST_BLOCK)
+    await commit_transactions(postgres_database.dsn)
+    settings = {"synchronous_commit": "off"}
+    async with asyncpg.create_pool(postgres_database.dsn, min_size=2, server_settings=settings) as pool:
+        await pool.execute("CREATE TABLE scratch (id integer)")
+        task = asyncio.create_task(truncate_table())
+        while not task.done():
+            await pool.execute("SELECT commit_log.record_commits(), pg_current_xact_id()")
+        await task
+
+        assert await pool.execute("SELECT commit_log.verify_commits(20)") == "SELECT 1"

@@ -26,15 +26,21 @@ OPEN_BLOCK_COUNT = 20
 _VERIFY_ALL_COMMITS = f"SELECT commit_log.verify_commits({2**31 - 1})"
 _LOST_COMMIT_MESSAGE = "pg_xact has lost a commit"
 # A snapshot's xmin ignores a VACUUM, which has an id while it truncates a table. So an earlier id may be in progress.
+# pg_xact_status then reports it as aborted, and only its lock shows that it runs.
 _CREATE_EXTEND_BLOCK = """
     -- Return the record `block`, extended by the finished transactions from `first_id` to before `end_id`.
     CREATE OR REPLACE FUNCTION commit_log.extend_block(block commit_log.blocks, first_id bigint, end_id bigint)
-    RETURNS commit_log.blocks LANGUAGE plpgsql AS $$ DECLARE abort_count bigint := block.abort_count; BEGIN
+    RETURNS commit_log.blocks LANGUAGE plpgsql AS $$
+    DECLARE abort_count bigint := block.abort_count; is_aborted boolean; BEGIN
         WHILE first_id < end_id LOOP
-            CASE pg_xact_status(first_id::text::xid8)
-                WHEN 'aborted' THEN abort_count := abort_count + 1;
-                WHEN 'committed' THEN block := ROW(first_id, abort_count);
-                WHEN 'in progress' THEN EXIT;
+            is_aborted := commit_log.is_aborted(first_id);
+            IF is_aborted THEN
+                EXIT WHEN EXISTS (SELECT FROM pg_locks WHERE transactionid = xid(first_id::text::xid8));
+                is_aborted := commit_log.is_aborted(first_id);  -- It may have committed before the locks were read.
+            END IF;
+            CASE is_aborted
+                WHEN true THEN abort_count := abort_count + 1;
+                WHEN false THEN block := ROW(first_id, abort_count);
                 ELSE NULL;
             END CASE;
             first_id := first_id + 1;
@@ -101,7 +107,7 @@ _IS_SUSPECTED = """EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnames
                            AND (relname = ANY($1::text[]) OR relfilenode::text = ANY($1::text[])))"""
 _IS_VALID = f"SELECT {_IS_CURRENT} AND NOT {_IS_SUSPECTED}"
 _IS_OUTDATED = f"""{_IS_VALID} AND EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('commit_log')
-                                           AND proname = 'extend_block' AND prosrc NOT LIKE '%in progress%')"""
+                                           AND proname = 'extend_block' AND prosrc NOT LIKE '%pg_locks%')"""
 _LOWER_ABORT_COUNT = f"""least(abort_count, (
     SELECT count(*) FROM generate_series(last_id - last_id % {TRANSACTIONS_PER_BLOCK}, last_id) AS id
     WHERE commit_log.is_aborted(id)))"""
