@@ -82,6 +82,23 @@ def test_stream_without_a_reader_is_checked_only_for_its_records_and_its_end(mon
     assert cluster.query_stream(client.receipt).end.reason == "abandoned"
 
 
+def test_finished_job_without_a_reader_sends_no_reports_and_delivers_its_tokens_later(monkeypatch):
+    cluster, _ = start_streams(0)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=40)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    cluster.advance_time(6)
+    counts = count_calls(monkeypatch, cluster, StreamLeader, "receive_report")
+
+    cluster.advance_time(20)
+    assert counts.total() == 0
+    client.connect(cluster.routers[0])
+    cluster.run_until(lambda: client.is_finished, 1)
+
+    assert client.end == ("stop", 40)
+    assert len(cluster.query_stream(client.receipt).assignments) == 1
+
+
 def test_stream_that_awaits_a_slot_is_not_visited_in_every_tick(monkeypatch):
     cluster, _ = start_streams(1)
     for worker in cluster.workers:

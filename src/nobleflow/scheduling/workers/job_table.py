@@ -93,7 +93,12 @@ class JobTable:
             self.remove_job(job)
 
     def report_idle_job(self, job: Job, now: float) -> None:
-        """A job that sends neither renewals nor tokens must still be compared with its stream."""
+        """A job that sends neither renewals nor tokens must still be compared with its stream.
+
+        One without a reader only waits, and a local leader's next command cannot be lost.
+        """
+        if job.priority is Priority.UNREAD and job.lease.is_local:
+            return
         is_idle = now - job.progress_at > IDLE_JOB_SECONDS and job.lease not in self._context.leases.ungrouped
         if is_idle and not (job.is_standby and job.lease.is_local and not job.is_prefilling):
             self.send_report(job, now)
