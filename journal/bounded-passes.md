@@ -38,12 +38,13 @@ An outage of the workers' network for 2 s, at half speed and density 0.75:
 | 0.6.0 | 1,489 | 2.11 s | 9.6 s | 64% |
 | Budgets and deadlines | 0 | 0.34 s | 4.8 s | 32% |
 | Also a doubling backoff, and no offers for 1 s after a long silence | 0 | 0.32 s | 4.7 s | 23% |
-| The same without that second (chosen) | 0 | 0.19 s | 4.4 s | 12% |
+| The same without that second (chosen) | 0, 0 | 0.19, 0.33 s | 4.4, 4.5 s | 12, 14% |
 
 The machine's other load fell between these runs, so the differences between the last three rows are uncertain.
 
 ## Wrong guesses and rejected options
 
+- **The short run of unread streams passed, but a long one did not.** Finished jobs [kept reporting](bugs/saturation-1-unread-streams-cause-refusals.md), and they accumulate for 300 s.
 - **Checking a search every 0.3 s** instead of at its exact timeouts added up to an interruption after 15.06 s, beyond the promised 15 s.
 - **A budget of steps** would be the same in the simulator, but a step costs twice as much on a slow machine, where the bound matters most.
 - **A share of the CPU**, as replays have, would slow the handoffs of a storm while the CPU is free. Neither was run.
