@@ -16,7 +16,7 @@ and the ledger refunds only what was charged. A caller with a key is left alone,
 ## What a client can cause
 
 A refund without a budget must not be available at will. The first idea was to refund after every failure of a keyless reader. But a client can list its receipts, read the answer through a second reader,
-and have the leader refuse the first one. So the refund needs a reader that has lost its leader, or that timed out after its client's proof. A user can still read an answer
+and have the leader refuse the first one. The second also accepted a timeout after the client's proof, which [a client can time](bugs/refunds-1-late-proof-skips-budget.md). So only a reader that no member answers skips the budget. A user can still read an answer
 for free if a real partition or takeover meets its end.
 
 ## What remains

@@ -216,7 +216,7 @@ async def open_llama_scorer(
             ):
                 raise WorkerError(cause)
             tokens, control_token_ids = await list_tokens(client, formats.marker_tokens)
-            prompt_builder = await create_prompt_builder(client, control_token_ids)
+            prompt_builder = await create_prompt_builder(client, control_token_ids, formats.marker_tokens)
             stop_token_ids = await client.list_stop_tokens(build_greedy_settings([]))
         except WorkerError as error:
             raise ConfigError(f"cannot audit model={model.name!r} with {model_file=!s}: {error}") from error

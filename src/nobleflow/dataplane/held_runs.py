@@ -19,6 +19,16 @@ class HeldRuns:
     def __init__(self) -> None:
         self.batches: dict[int, RunBatch] = {}
         """By segment number."""
+        self._writer_handles: dict[int, set[int]] = {}
+        """By segment number, the writers whose next token is held."""
+
+    def has_next_token(self, writer: WriterRow) -> bool:
+        return writer.handle in self._writer_handles.get(writer.segment_number, ())
+
+    def take_batch(self, segment_number: int) -> RunBatch:
+        """End the hold, if there is one."""
+        self._writer_handles.pop(segment_number, None)
+        return self.batches.pop(segment_number, None) or RunBatch(bytearray(), bytearray())
 
     def hold_segment(self, segment_number: int) -> None:
         self.batches.setdefault(segment_number, RunBatch(bytearray(), bytearray()))
@@ -32,8 +42,9 @@ class HeldRuns:
                 continue
             held.runs += runs
             held.token_ids += token_ids
+            self._writer_handles.setdefault(number, set()).update(_list_advancing_writers(runs, writers))
             if len(held.runs) + len(held.token_ids) > _MAX_HELD_BYTES:
-                passed_batches.append(self.batches.pop(number))
+                passed_batches.append(self.take_batch(number))
         return passed_batches
 
 
@@ -46,3 +57,14 @@ def _split_by_segment(
     for index in range(len(runs)):
         segment_numbers[index] = find_row(writers, runs[index].target).segment_number
     return split_runs(segment_numbers, runs, np.frombuffer(token_id_bytes, np.uint32))
+
+
+@compile_kernel
+def _list_advancing_writers(run_bytes: bytearray, writers: Sequence[WriterRow]) -> list[int]:
+    handles = []
+    for run in view_runs(run_bytes):
+        writer = find_row(writers, run.target)
+        has_next_token = run.offset <= writer.next_offset < run.offset + run.token_count + (run.finish_code != 0)
+        if has_next_token and run.epoch == writer.epoch:
+            handles.append(int(run.target))
+    return handles

@@ -7,7 +7,7 @@ chat template as placeholders. See journal/literal-prompts.md.
 import json
 import re
 import secrets
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from itertools import groupby
 
 from nobleflow.protocol.generation import ChatMessage, GenerationRequest
@@ -80,14 +80,15 @@ class _RequestEscaper:
 
 
 class PromptBuilder:
-    def __init__(self, client: LlamaClient, control_tokens: dict[str, int]) -> None:
+    def __init__(self, client: LlamaClient, control_tokens: dict[str, int], markers: Collection[str] = ()) -> None:
+        """`markers` are those of `control_tokens` that a message may contain, because a template looks for them."""
         self._client = client
         self._control_tokens = control_tokens
         self._characters = _Placeholders()
         """The index is the code point of a character that would begin a control token."""
         self._token_pattern = re.compile(f"({_build_pattern(control_tokens)})")
         # A template may trim two messages and join them, so the beginning of a token counts at the end of a text.
-        start_pattern = _build_pattern(control_tokens, r"|\s*\Z")
+        start_pattern = _build_pattern(control_tokens.keys() - markers, r"|\s*\Z")
         self._start_pattern = re.compile(f"(?={start_pattern}).", re.DOTALL)
 
     async def build_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
@@ -131,10 +132,14 @@ class PromptBuilder:
         return self._characters.pattern.sub(lambda match: chr(int(match[1])), text)
 
 
-async def create_prompt_builder(client: LlamaClient, control_token_ids: Iterable[int]) -> PromptBuilder:
-    texts = {token_id: await client.detokenize([token_id]) for token_id in control_token_ids}
+async def create_prompt_builder(
+    client: LlamaClient, control_token_ids: Iterable[int], marker_tokens: Mapping[int, str] | None = None
+) -> PromptBuilder:
+    marker_tokens = marker_tokens or {}
+    texts = {token_id: await client.detokenize([token_id]) for token_id in control_token_ids} | dict(marker_tokens)
     parsed_ids = await client.find_special_tokens([text for text in texts.values() if text])
-    return PromptBuilder(client, {text: token_id for token_id, text in texts.items() if token_id in parsed_ids})
+    control_tokens = {text: token_id for token_id, text in texts.items() if token_id in parsed_ids}
+    return PromptBuilder(client, control_tokens, set(marker_tokens.values()))
 
 
 def _build_pattern(texts: Collection[str], inner_alternative: str = "") -> str:

@@ -101,7 +101,7 @@ async def create_llama_generator(
     )
     return LlamaGenerator(
         client,
-        await create_prompt_builder(client, control_token_ids),
+        await create_prompt_builder(client, control_token_ids, formats.marker_tokens),
         SlotTable(client, layout, host_memory, prefill_speed, needs_checkpoints=needs_checkpoints),
         sampler,
         CandidateSampler(tokens, stop_token_ids, control_token_ids),

@@ -61,6 +61,17 @@ async def test_only_the_template_writes_control_tokens(start_server):
         assert await client.detokenize(token_ids) == await client.apply_template(request.messages, tools)
 
 
+async def test_marker_stays_one_token_beside_a_message_that_needs_escapes(start_server):
+    template = "[TOOL_CALLS]{% for message in messages %}{{ message.content }}{% endfor %}"
+    client = (await start_server("--chat-template", template)).client
+    marker_id = (await client.tokenize("[TOOL_CALLS]"))[-1]
+    builder = await create_prompt_builder(client, set(CONTROL_TOKEN_IDS) - {marker_id}, {marker_id: "[TOOL_CALLS]"})
+
+    token_ids = await builder.build_prompt(GenerationRequest([ChatMessage("user", "1 <")]), 4096)
+
+    assert token_ids == await client.tokenize("[TOOL_CALLS]1 <") and marker_id in CONTROL_TOKEN_IDS
+
+
 async def test_joined_messages_form_no_control_token(start_server):
     template = "{% for message in messages %}{{ message.content | trim }}{% endfor %}<|im_start|>"
     builder = await create_prompt_builder((await start_server("--chat-template", template)).client, CONTROL_TOKEN_IDS)

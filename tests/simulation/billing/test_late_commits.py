@@ -5,6 +5,7 @@ import pytest
 from nobleflow.dataplane import held_runs
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.undelivered_answers import get_wallet_amounts
+from tests.support.simulation.worker_scenarios import prefill_slowly
 
 TOKENS_PER_SECOND = 40
 MAX_UNSENT_TOKENS = 0.25 * TOKENS_PER_SECOND
@@ -57,3 +58,15 @@ def test_client_that_stays_gets_the_held_tokens_at_once_from_the_same_worker(
     cluster.run_until(lambda: client.end and not cluster.ledger.count_open_reservations())
     assert client.end == ("stop", answer_length)
     assert list(cluster.ledger.state.earnings.values()) == [answer_length]
+
+
+def test_late_commits_do_not_postpone_the_deadline_of_a_worker_without_held_tokens():
+    cluster, _ = start_stream(1000)
+    prefill_slowly(cluster.workers[0])
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=20)
+    cluster.run_until(lambda: client.receipt and cluster.query_stream(client.receipt).assignments)
+    cluster.add_worker(router=cluster.routers[0])
+    for router in cluster.routers[1:]:
+        router.write_seconds = 0.6
+
+    cluster.run_until(lambda: client.token_ids, 12)

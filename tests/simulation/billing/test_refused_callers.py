@@ -1,5 +1,7 @@
 """A keyless caller that got an error instead of its receipt keeps no reservation and pays nothing."""
 
+from dataclasses import replace
+
 import pytest
 
 from nobleflow.ledger.wallets.refund_rows import format_budget_subject
@@ -7,6 +9,7 @@ from nobleflow.protocol.ledger import Reserve, WithdrawReservation
 from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.records import Accept, Acknowledge, End
 from nobleflow.streams.segments.table import Segment
+from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import WALLET_ID
 from tests.simulation.cluster.ledger import LedgerLink
 from tests.simulation.cluster.sdk_calls import (
@@ -128,3 +131,30 @@ def test_report_of_a_request_whose_reservation_is_being_withdrawn_gets_204(monke
     cluster.run_until(lambda: report.status)
 
     assert (response.status, report.status) == (503, 204)
+
+
+def test_client_that_delays_its_proof_until_the_timeout_gets_a_refund_only_within_the_budget():
+    """Its own worker tells it the receipt, and a second reader keeps the background stream running."""
+    cluster = create_cluster()
+    cluster.ledger.state.fences[format_budget_subject(WALLET_ID)] = 10**12
+    fields = {"api": "responses", "is_streaming": False, "is_background": True, "answer_length": ANSWER_LENGTH}
+    client = cluster.open_stream(router=cluster.routers[0], **fields)
+    response = client.response
+    response.transport.count_acknowledged_bytes = lambda: 0
+    cluster.advance_time(3.3)
+    [receipt] = cluster.ledger.list_accepted_receipts()
+    second_reader = Client(cluster, replace(client.request, is_streaming=True), receipt)
+    second_reader.connect(cluster.routers[0])
+    second_reader.response.transport.count_acknowledged_bytes = lambda: 0
+    cluster.advance_time(0.2)
+    for router in cluster.routers[1:]:
+        router.disks[0].is_hung = True
+        cluster.events.schedule(1, router.disks[0].resume_writes)
+    del response.transport.count_acknowledged_bytes
+    cluster.run_until(lambda: response.error)
+    client.disconnect()
+
+    cluster.advance_time(20)
+
+    assert response.status == 503
+    assert get_net_charge(cluster) == ANSWER_LENGTH

@@ -9,6 +9,8 @@ from nobleflow.bench.checker.results import CheckResult
 from nobleflow.bench.checker.stream import StreamHistory
 from nobleflow.bench.history import WorkerRecord
 
+_MIN_REFUND_BUDGET = 4096
+
 
 @dataclass
 class AuditedPayments:
@@ -16,10 +18,16 @@ class AuditedPayments:
 
     lied: Counter[str] = field(default_factory=Counter)
     refunded: Counter[str] = field(default_factory=Counter)
+    used_budgets: Counter[str] = field(default_factory=Counter)
+    """By wallet, the refunds of pay that another worker has kept."""
+    partial_refunds: dict[str, str] = field(default_factory=dict)
+    """By wallet, a receipt that was refunded only in part."""
 
     def merge(self, other: "AuditedPayments") -> None:
         self.lied.update(other.lied)
         self.refunded.update(other.refunded)
+        self.used_budgets.update(other.used_budgets)
+        self.partial_refunds |= other.partial_refunds
 
 
 def check_refund(
@@ -33,6 +41,10 @@ def check_refund(
     # The pay of another worker is refunded only as far as the wallet's budget covers it.
     min_refund = settlement.charge - (0 if settlement.worker_id in convicted_ids else settlement.payment)
     is_justified = bool(convicted_ids) and min_refund <= refund <= settlement.charge
+    if view and refund and is_justified:
+        payments.used_budgets[stream.request.wallet_id] += refund - min_refund
+        if refund < settlement.charge:
+            payments.partial_refunds[stream.request.wallet_id] = stream.receipt
     if refund and not is_justified:
         reason = "the client got the receipt and made no SDK retry, and no conviction of a liar justifies this amount"
         stream.report("wrong_refund", f"refunded={refund}, but {reason}")
@@ -47,6 +59,9 @@ def check_refund(
 
 
 def check_penalties(workers: Iterable[WorkerRecord], payments: AuditedPayments, result: CheckResult) -> None:
+    for wallet_id, receipt in payments.partial_refunds.items():
+        if (used_budget := payments.used_budgets[wallet_id]) < _MIN_REFUND_BUDGET:
+            result.add_violation("wrong_refund", receipt, f"it is refunded in part, but its wallet has {used_budget=}")
     for worker in workers:
         worker_id, clawed_back, withheld = worker.worker_id, worker.clawed_back, worker.withheld
         if not (worker.lie or worker.has_refused_falsely):

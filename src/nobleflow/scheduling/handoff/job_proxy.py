@@ -69,7 +69,7 @@ class ManagedStream(Protocol):
 
     @property
     def awaits_verdict(self) -> bool:
-        """Whether a grammar process has tokens of the current epoch, or all tokens wait for a late commit."""
+        """Whether a grammar process has tokens of the current epoch, or they wait for a late commit."""
 
     @property
     def missed_heartbeat_at(self) -> float:

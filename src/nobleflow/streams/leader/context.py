@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Protocol
 from nobleflow.cluster.lease_grants import GrantTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.dataplane.token_store import TokenStore
-from nobleflow.dataplane.writers import WriterTable
+from nobleflow.dataplane.writers import WriterRow, WriterTable
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.ledger import ClusterMetadata, WalletLedger
 from nobleflow.protocol.streams import Assignment, NewStream
@@ -33,9 +33,8 @@ class RecordSink(Protocol):
     """An operator closes the segment, whose journal may have lost committed entries."""
     missed_heartbeat_at: float
 
-    @property
-    def holds_runs(self) -> bool:
-        """Whether the runs of its streams wait before the fence, because a commit is late."""
+    def holds_next_token(self, writer: WriterRow) -> bool:
+        """Return whether that token waits before the fence, because a commit is late."""
 
     def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
 

@@ -35,7 +35,8 @@ class StreamView:
 
     @property
     def awaits_verdict(self) -> bool:
-        return self._segment.holds_runs or (self.row.matcher_index != 0 and self._grammars.awaits_verdict(self.row))
+        row = self.row
+        return self._segment.holds_next_token(row) or (row.matcher_index != 0 and self._grammars.awaits_verdict(row))
 
     @property
     def has_long_request(self) -> bool:

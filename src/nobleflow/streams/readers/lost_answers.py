@@ -1,7 +1,6 @@
 """Refunds the answers of callers that this router has itself refused after their streams could be charged."""
 
 import heapq
-from collections.abc import Callable
 from functools import partial
 
 from nobleflow.protocol.clock import Clock
@@ -19,21 +18,22 @@ class LostAnswers:
         self._clock = clock
         self._ledger = ledger
         self._cluster_version = cluster_version
-        self._queue: list[tuple[float, str, str, float]] = []
-        """A heap. Each entry has the time of an attempt, the receipt, the wallet id and the delay before the next."""
+        self._queue: list[tuple[float, float, tuple[str, str, bool]]] = []
+        """A heap. Each entry has the time of an attempt, the delay before it, and the fields of its operation."""
 
-    def add_receipt(self, receipt: str, wallet_id: str, delay_seconds: float = _FIRST_DELAY_SECONDS) -> None:
-        heapq.heappush(self._queue, (self._clock.monotonic() + delay_seconds, receipt, wallet_id, delay_seconds))
+    def add_receipt(self, receipt: str, wallet_id: str, *, has_router_failure: bool) -> None:
+        is_allowed = self._cluster_version.value >= ROUTER_FAILURE_CLUSTER_VERSION
+        self._schedule_attempt(_FIRST_DELAY_SECONDS, (receipt, wallet_id, has_router_failure and is_allowed))
 
     def check_timeouts(self, now: float) -> None:
         while self._queue and self._queue[0][0] <= now:
-            _, receipt, wallet_id, delay_seconds = heapq.heappop(self._queue)
-            repeat = partial(self.add_receipt, receipt, wallet_id, min(2 * delay_seconds, _MAX_DELAY_SECONDS))
-            has_router_failure = self._cluster_version.value >= ROUTER_FAILURE_CLUSTER_VERSION
-            operation = RefundUndelivered(receipt, wallet_id, has_router_failure)
-            self._ledger.refund_undelivered(operation, partial(_repeat_if_reserved, repeat))
+            _, delay_seconds, fields = heapq.heappop(self._queue)
+            callback = partial(self._receive_result, delay_seconds, fields)
+            self._ledger.refund_undelivered(RefundUndelivered(*fields), callback)
 
+    def _receive_result(self, delay_seconds: float, fields: tuple[str, str, bool], result: RefundResult) -> None:
+        if result.is_reserved:
+            self._schedule_attempt(min(2 * delay_seconds, _MAX_DELAY_SECONDS), fields)
 
-def _repeat_if_reserved(repeat: Callable[[], None], result: RefundResult) -> None:
-    if result.is_reserved:
-        repeat()
+    def _schedule_attempt(self, delay_seconds: float, fields: tuple[str, str, bool]) -> None:
+        heapq.heappush(self._queue, (self._clock.monotonic() + delay_seconds, delay_seconds, fields))

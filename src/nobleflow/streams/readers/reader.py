@@ -321,23 +321,22 @@ class Reader:
         elif backlog_token_count > 0 or update.end:
             self.subscribe(now)
 
-    def fail(self, error: RequestError, *, has_successor: bool = False) -> None:
+    def fail(self, error: RequestError, *, has_successor: bool = False, is_leader_lost: bool = False) -> None:
+        """`is_leader_lost`: no member answers for the stream. Every other failure may be the client's doing."""
         if self.is_closed:
             return
         if self.lease is not None and self.is_keyless_caller and not self.sink.has_sent_receipt:
-            self._cancel_unknown_stream(self.lease)
+            self._cancel_unknown_stream(is_leader_lost=is_leader_lost)
         else:
             if self.lease is not None and self.lease.source_id is None:
                 self._abandon_lease(self.lease)
             self.close(has_successor=has_successor)
         self.sink.fail(error)
 
-    def _cancel_unknown_stream(self, lease: SourceLease) -> None:
+    def _cancel_unknown_stream(self, *, is_leader_lost: bool) -> None:
         """The caller can neither resume nor report this stream, and a later leader assumes that it has the receipt."""
-        # A client can cause a leader's refusal, but neither the loss of the leader nor a timeout after its proof.
-        is_router_fault = lease.source_id is None or not self.is_started
-        if is_router_fault and self._answered_challenge is not None and self._wallet_id is not None:
-            self._context.lost_answers.add_receipt(self._receipt, self._wallet_id)
+        if self._answered_challenge is not None and self._wallet_id is not None:
+            self._context.lost_answers.add_receipt(self._receipt, self._wallet_id, has_router_failure=is_leader_lost)
         self._detach(cancels=True, has_missed_receipt=True, has_successor=False)
 
     def send_comment(self, text: str) -> None:
@@ -386,7 +385,7 @@ class Reader:
 
     def _send_to_other_router(self) -> None:
         message = "this router cannot reach the stream's quorum; resume on another"
-        self.fail(self._context.build_unavailable_error(self._receipt, message))
+        self.fail(self._context.build_unavailable_error(self._receipt, message), is_leader_lost=True)
 
     def _build_request(self, renewal_id: int = 0) -> Subscribe:
         is_paused = self._is_paused or self in self._context.replay_queue

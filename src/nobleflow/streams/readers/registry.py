@@ -131,7 +131,8 @@ class ReaderRegistry:
             self._next_silence_check_at = now + KEEPALIVE_CHECK_SECONDS
             self._context.outputs.send_keepalives(is_late=is_late)
             for reader in [reader for reader, deadline in self._context.start_deadlines.items() if now > deadline]:
-                reader.fail(RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s"))
+                error = RequestError("unavailable", f"the request was not accepted in {START_TIMEOUT_SECONDS} s")
+                reader.fail(error, is_leader_lost=reader.lease is not None and reader.lease.source_id is None)
         self.queries.check_timeouts(now)
 
     def handle_long_pause(self, pause_seconds: float, now: float) -> None:

@@ -14,7 +14,7 @@ from nobleflow.dataplane.batches import RunBatch
 from nobleflow.dataplane.held_runs import HeldRuns
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.token_store import StallCause
-from nobleflow.dataplane.writers import WriterEvent
+from nobleflow.dataplane.writers import WriterEvent, WriterRow
 from nobleflow.journal.interface import JournalPort
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
 from nobleflow.protocol.ledger import (
@@ -149,9 +149,8 @@ class Segment:
             self._table.journal.propose_entry(self.segment_id, entry)
         self._entries.clear()
 
-    @property
-    def holds_runs(self) -> bool:
-        return self.number in self._table.held_runs.batches
+    def holds_next_token(self, writer: WriterRow) -> bool:
+        return self._table.held_runs.has_next_token(writer)
 
     @property
     def awaits_commit(self) -> bool:
@@ -164,7 +163,7 @@ class Segment:
 
     def apply_entry(self, payload: bytes) -> None:
         self._commit_deadline, own_entries = inf, self._uncommitted_entries
-        if self._records or self._entries or self.holds_runs:
+        if self._records or self._entries or self.number in self._table.held_runs.batches:
             self._table.mark_dirty(self)
         is_own_entry = own_entries and own_entries[0][0] == payload
         apply_records(self.streams, own_entries.popleft()[1] if is_own_entry else decode_records(payload), self)
@@ -258,7 +257,7 @@ class Segment:
                 leader.release_stream()
         self._records, self._entries = [], []
         self._uncommitted_entries.clear()
-        self._table.held_runs.batches.pop(self.number, None)
+        self._table.held_runs.take_batch(self.number)
         self._commit_deadline = inf
         self._size_bytes = self.allocated_receipt_count = 0
         self._lost_leadership_count += 1
@@ -396,9 +395,8 @@ class SegmentTable:
 
     def propose_entries(self, is_between_ticks: bool) -> None:
         """An entry between two ticks costs each member a log write, so only those that may end a stall go then."""
-        held_batches = self.held_runs.batches
-        for number in [key for key in held_batches if not self._segments_by_number[key].awaits_commit]:
-            self._check_runs(held_batches.pop(number), self.context.clock.monotonic())
+        for number in [key for key in self.held_runs.batches if not self._segments_by_number[key].awaits_commit]:
+            self._check_runs(self.held_runs.take_batch(number), self.context.clock.monotonic())
             self.events.request_local_delivery()
         if self.context.grammars.queued_runs.runs:
             self.context.grammars.submit_runs(self.context.clock.monotonic())
@@ -451,5 +449,5 @@ class SegmentTable:
     def release_segment(self, segment_id: SegmentId) -> None:
         if segment := self.segments.pop(segment_id, None):
             del self._segments_by_number[segment.number]
-            self.held_runs.batches.pop(segment.number, None)
+            self.held_runs.take_batch(segment.number)
             segment.clear_streams()
