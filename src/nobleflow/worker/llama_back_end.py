@@ -18,6 +18,7 @@ from nobleflow.worker.llama_client import (
 )
 from nobleflow.worker.llama_model import examine_model, find_prompt_difference
 from nobleflow.worker.llama_probe import find_probe_difference
+from nobleflow.worker.llama_process import ServerConfiguration
 from nobleflow.worker.llama_startup import create_llama_generator
 from nobleflow.worker.llama_weights import INSPECTION_ADVICE, TRUST_ADVICE, WeightsVerifier
 from nobleflow.worker.status import ContextLimited, Event, Probing, SlotsLimited
@@ -26,6 +27,9 @@ SERVER_CHECK_INTERVAL_SECONDS = 0.5
 HANG_TIMEOUT_SECONDS = 30.0
 _HANG_PREDICTION_FACTOR = 10
 """A step gets this multiple of its predicted duration, in addition to HANG_TIMEOUT_SECONDS."""
+
+PassedProbe = tuple[str, ModelProbe, ServerConfiguration]
+"""The first item is the model's fingerprint."""
 
 
 class ModelMismatchError(WorkerError):
@@ -45,7 +49,10 @@ class LlamaBackEnd:
         slot_count: int | None,
         cache_byte_count: int | None = None,
         print_event: Callable[[Event], None],
+        passed_probes: list[PassedProbe] | None = None,
     ) -> None:
+        """Back ends that share `passed_probes` do not repeat each other's probes."""
+        self._passed_probes = [] if passed_probes is None else passed_probes
         self._verifier = verifier
         self._client = client
         self._model = model
@@ -153,6 +160,14 @@ class LlamaBackEnd:
             if cause := await find_prompt_difference(self._client, self._properties, parts, serves_tools=serves_tools):
                 raise ModelMismatchError(cause)
         if probe := _get_probe(model):
+            process = self._loaded_model.process
+            configuration = process.describe_configuration() if process and not uncertainty else None
+            # The fingerprint covers the model's files. A probe can outlast a stream's wait for this worker.
+            if configuration and any(
+                (fingerprint, passed_probe) == (model.fingerprint, probe) and earlier_run.covers_run(configuration)
+                for fingerprint, passed_probe, earlier_run in self._passed_probes
+            ):
+                return
             self._print_event(Probing(uncertainty or "its build and its hardware may differ"))
             adapters = self._loaded_model.adapters
             if difference := await find_probe_difference(self._client, adapters, probe, is_inspected=not uncertainty):
@@ -163,6 +178,8 @@ class LlamaBackEnd:
                     f"which are {options=}. If it has them, "
                     + (INSPECTION_ADVICE if uncertainty else "use the reference's build of llama.cpp")
                 )
+            if configuration:
+                self._passed_probes.append((model.fingerprint, probe, configuration))
         elif uncertainty and not self._verifier.is_trusted:
             raise ModelMismatchError(
                 f"{uncertainty}, and the routers' entry of model={model.name!r} has no probe. Ask the operator to "

@@ -17,7 +17,7 @@ from nobleflow.worker.interface import (
     GeneratorProfile,
     WorkerError,
 )
-from nobleflow.worker.llama_back_end import LlamaBackEnd
+from nobleflow.worker.llama_back_end import LlamaBackEnd, PassedProbe
 from nobleflow.worker.llama_client import LlamaClient
 from nobleflow.worker.llama_launch import ServerExitError, create_server_directory, run_llama_server
 from nobleflow.worker.llama_weights import WeightsVerifier
@@ -55,6 +55,7 @@ class ManagedBackEnd:
         self._has_loaded_entry = False
         self._resources = AsyncExitStack()
         self._back_end: LlamaBackEnd | None = None
+        self._passed_probes: list[PassedProbe] = []
 
     async def create_generator(self) -> Generator:
         if self._entry is None or self._entry.source is None:  # The routers refuse this one, and send their entries.
@@ -76,6 +77,7 @@ class ManagedBackEnd:
             slot_count=self._slot_count,
             cache_byte_count=self._cache_byte_count,
             print_event=self._print_event,
+            passed_probes=self._passed_probes,
         )
         generator = await self._back_end.create_generator()
         await self._back_end.adapt_generator([self._entry])

@@ -6,12 +6,17 @@ import re
 import socket
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import psutil
 
 _START_TIME_ERROR_SECONDS = 1.1
 """Linux reports the time of its boot in whole seconds."""
+_LIBRARY = re.compile(r"^\w+-\w+ ..x. \w+ \S+ \d+ +(/.*)$", re.MULTILINE)
+_PER_RUN_OPTIONS = ("--port", "--slot-save-path")
+_PER_RUN_VARIABLES = ("LLAMA_API_KEY", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID")
+"""A worker or systemd gives these options and variables new values at each start. None affects the computation."""
 _MAPPING = re.compile(r"^\w+-\w+ \S+ \w+ \S+ (\d+) +(/.*)\nSize: +(\d+) kB\n(?:.*\n)*?Rss: +(\d+) kB", re.MULTILINE)
 
 
@@ -21,6 +26,35 @@ class FileMapping:
     path: str
     is_resident: bool
     """The server reads all pages when it loads a model, and truncating the file discards them."""
+
+
+class _FileStatus(NamedTuple):
+    inode: int
+    size: int
+    change_time: float
+
+
+@dataclass(frozen=True)
+class ServerConfiguration:
+    file_statuses: dict[str, _FileStatus]
+    settings: tuple[list[str], dict[str, str], Path | None]
+    """The arguments, the environment and the working directory."""
+
+    def covers_run(self, later_run: "ServerConfiguration") -> bool:
+        """`later_run` may have fewer files, because a server loads some libraries only for its first prompt."""
+        return (
+            later_run.settings == self.settings
+            and later_run.file_statuses.items() <= self.file_statuses.items()
+            and all(_read_status(file) == status for file, status in self.file_statuses.items())
+        )
+
+
+def _read_status(file: str) -> _FileStatus | None:
+    try:
+        status = Path(file).stat()
+    except OSError:
+        return None
+    return _FileStatus(status.st_ino, status.st_size, status.st_ctime)
 
 
 @dataclass(frozen=True)
@@ -33,6 +67,19 @@ class ServerProcess:
     environment: dict[str, str] | None
     working_directory: Path | None
     mappings: list[FileMapping]
+    program_files: frozenset[str] = frozenset()
+    """The executable, and on Linux its libraries."""
+
+    def describe_configuration(self) -> ServerConfiguration | None:
+        """Return None if the environment is hidden, or a program file may differ from what the process has loaded."""
+        statuses = {file: status for file in self.program_files if (status := _read_status(file))}
+        if self.environment is None or not statuses or len(statuses) < len(self.program_files):
+            return None
+        if max(status.change_time for status in statuses.values()) >= self.latest_start_time:
+            return None
+        arguments = [value for name, value in itertools.pairwise(self.arguments) if name not in _PER_RUN_OPTIONS]
+        environment = {name: value for name, value in self.environment.items() if name not in _PER_RUN_VARIABLES}
+        return ServerConfiguration(statuses, (arguments, environment, self.working_directory))
 
     def list_values(self, *option_names: str) -> list[str]:
         return _list_values(self.arguments, *option_names)
@@ -106,11 +153,12 @@ def _list_values(arguments: list[str], *option_names: str) -> list[str]:
 
 
 def _inspect_process(process: psutil.Process) -> ServerProcess:
-    details = process.as_dict(["environ", "cwd"])
-    mappings = []
+    details = process.as_dict(["environ", "cwd", "exe"])
+    mappings, program_files = [], [details["exe"]] if details["exe"] else []
     with contextlib.suppress(OSError):  # psutil's memory_maps has no inodes.
         text = Path(f"/proc/{process.pid}/smaps").read_text(errors="replace")
         mappings = [FileMapping(int(inode), path, size == rss) for inode, path, size, rss in _MAPPING.findall(text)]
+        program_files += _LIBRARY.findall(text)
     return ServerProcess(
         process.pid,
         process.create_time() + _START_TIME_ERROR_SECONDS,
@@ -118,4 +166,5 @@ def _inspect_process(process: psutil.Process) -> ServerProcess:
         details["environ"],
         Path(details["cwd"]) if details["cwd"] else None,
         mappings,
+        frozenset(program_files),
     )

@@ -1,6 +1,8 @@
 """A server serves only if it computes what the reference server computed."""
 
 import asyncio
+import dataclasses
+import math
 import os
 
 import msgspec
@@ -10,6 +12,7 @@ import pytest
 
 from nobleflow.worker.interface import UNVERIFIED_FINGERPRINT, BackEndUnavailableError, WorkerError
 from nobleflow.worker.llama_client import LlamaServerError
+from nobleflow.worker.llama_process import find_server_process
 from nobleflow.worker.status import Probing
 from tests.integration.llama.gguf_files import write_control_vector, write_model
 from tests.integration.llama.servers import describe_entry, replace_probe, wait_until_start_is_past
@@ -108,6 +111,36 @@ async def test_server_is_probed_again_after_each_restart(entry, start_server, hi
         server.kill()
         server = await start_server(*options, port=server.port)
         assert (await back_end.create_generator()).profile.model_fingerprint == expected_fingerprint
+
+
+async def test_inspected_server_is_probed_again_only_if_it_has_changed(entry, start_server, tmp_path):
+    server, events = await start_server(), []
+    back_end = create_back_end(server.client, tmp_path, is_trusted=False, print_event=events.append, cache_byte_count=0)
+    await assert_accepted(back_end, describe_entry(entry))
+    for options, environment, expected_probe_count in (
+        ([], {}, 1),
+        ([], {"INVOCATION_ID": "2"}, 1),
+        (["--ubatch-size", 16], {}, 2),
+        ([], {"GGML_UNKNOWN_SETTING": "1"}, 3),
+    ):
+        server.kill()
+        server = await start_server(*options, port=server.port, environment=environment)
+        assert (await back_end.create_generator()).profile.model_fingerprint == entry.fingerprint
+        assert list(map(type, events)) == [Probing] * expected_probe_count
+
+
+async def test_configuration_covers_the_libraries(start_server, tmp_path):
+    process = find_server_process((await start_server()).url, "")
+    assert any("libc" in file for file in process.program_files)
+    (library := tmp_path / "library.so").write_text("first")
+    later_process = dataclasses.replace(
+        process, program_files={*process.program_files, str(library)}, latest_start_time=math.inf
+    )
+    first_run, later_run = process.describe_configuration(), later_process.describe_configuration()
+    assert later_run.covers_run(first_run) and not first_run.covers_run(later_run)
+    library.write_text("second")
+    assert not later_run.covers_run(first_run)
+    assert dataclasses.replace(process, latest_start_time=0).describe_configuration() is None
 
 
 async def test_hidden_server_must_have_the_references_options_even_if_trusted(start_server, hide_processes, tmp_path):

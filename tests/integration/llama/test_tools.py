@@ -16,7 +16,7 @@ from tests.integration.llama.gguf_files import HERMES_TEMPLATE, MARKERS, build_t
 from tests.integration.llama.servers import describe_entry, generate_answer
 from tests.support.vocabularies import get_token_bytes
 from tests.support.waiting import wait_until
-from tests.unit.worker.llama_support import wait_for_answer
+from tests.unit.worker.llama_support import connect_generator, wait_for_answer
 
 OPENING_ID, CLOSING_ID, TRIGGER_ID = range(260, 263)
 SCHEMA = {"type": "object", "properties": {"port": {"enum": ["Brest"]}}, "required": ["port"]}
@@ -57,8 +57,8 @@ async def test_worker_that_renders_tools_otherwise_serves_only_plain_requests(st
     for server, is_capable in ((reference, True), (other, False)):
         router = await start_worker(server)
         assert await router.back_end.adapt_generator(describe_entry(entry))
-        assert router.generator.profile.model_fingerprint == entry.fingerprint
-        [hello] = router.list_frames(Hello)
+        [hello] = connect_generator(router.generator).list_frames(Hello)
+        assert hello.model_fingerprint == entry.fingerprint
         assert (GRAMMAR in check_capabilities(hello, [entry]).capabilities) == is_capable
 
 
