@@ -420,3 +420,14 @@ async def test_prompt_count_has_only_the_parameters_that_the_client_sent(api, sd
     await sdk.chat.completions.create(**REQUEST, tools=tools)
     plain_count, count = (stream.request.prompt_token_estimate for stream in api.stream_service.streams)
     assert count - plain_count == len(json.dumps(tools, separators=(",", ":"))) // 4
+
+
+@pytest.mark.parametrize("stop", ["\0", "\0["])
+async def test_trigger_that_is_a_control_token_matches_no_stop_string(api, sdk, stop):
+    set_answer(api, ANSWERS["mistral"], "mistral")
+    tools = [define_tool(name, schema, strict=True) for name, schema in TOOL_SCHEMAS.items()]
+    completion = await sdk.chat.completions.create(**REQUEST, tools=tools, stop=stop)
+    async with sdk.chat.completions.stream(**REQUEST, tools=tools, stop=stop) as chunks:
+        streamed_completion = await chunks.get_final_completion()
+    for choice in (completion.choices[0], streamed_completion.choices[0]):
+        assert (list_chat_calls(choice.message), choice.finish_reason) == (CALLS, "tool_calls")

@@ -20,8 +20,8 @@ class AnswerSink(RequestSink):
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info, self._output = info, output
-        output.hide_stop_strings(info.stop)
         self._splitter = TokenSplitter(info)
+        output.hide_stop_strings(self._splitter.stop_strings)
         self._set_format()
 
     def verify_client(self, callback: Callable[[], None]) -> None:

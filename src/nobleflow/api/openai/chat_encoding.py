@@ -41,7 +41,7 @@ class ChatEncoder:
 
     def configure_output(self, output: TokenOutput, write_events: EventWriter) -> None:
         self._output, self._write_events = output, write_events
-        output.hide_stop_strings(self._info.stop)
+        output.hide_stop_strings(self._splitter.stop_strings)
         self._set_format()
 
     def encode_end(self, end: StreamEnd) -> bytes:

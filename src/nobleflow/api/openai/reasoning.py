@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from nobleflow.api.openai.attributes import decode_attributes
 from nobleflow.api.openai.tool_calls import CallParser, ParsedCall, Part, PartKind
-from nobleflow.dataplane.readers import EVERY_TOKEN, NO_BYTE, TokenOutput
+from nobleflow.dataplane.readers import EVERY_TOKEN, MARKER_TEXT, NO_BYTE, TokenOutput
 from nobleflow.protocol.generation import ChatMessage, ModelConfig
 from nobleflow.protocol.reasoning import Phase, ReasoningFormat, ReasoningSplitter
 from nobleflow.protocol.streams import StreamInfo
@@ -34,6 +34,8 @@ class TokenSplitter(ReasoningSplitter):
         self._reasoning_format, self._call_format = attributes.reasoning, attributes.call_format
         super().__init__(self._reasoning_format)
         self.marker_token_id = self._call_format.tool_format.trigger_token_id if self._call_format else None
+        self.stop_strings = [text for text in info.stop if self.marker_token_id is None or MARKER_TEXT not in text]
+        """The leader sees no text in a trigger, and the grammar allows MARKER_TEXT nowhere else."""
         self._content_offset: int | None = None
 
     @property
