@@ -6,15 +6,12 @@ from functools import lru_cache
 from random import Random
 from typing import Any
 
-from nobleflow.grammar.keywords import (
-    find_inexact_keywords,
-    list_overflowing_divisors,
-    remove_keyword,
-    remove_unsupported_keywords,
-)
+from nobleflow.grammar.divisors import list_overflowing_divisors
+from nobleflow.grammar.keywords import find_inexact_keywords, remove_keyword, remove_unsupported_keywords
 from nobleflow.grammar.matcher import create_matcher, describe_error, list_allowed_bytes
 from nobleflow.grammar.messages import Compilation, CompileGrammar, SchemaSource
-from nobleflow.grammar.pattern_cost import is_too_expensive
+from nobleflow.grammar.pattern_cost import clear_trials
+from nobleflow.grammar.references import copy_replaceable_targets
 from nobleflow.grammar.rewriting import rewrite_schema
 from nobleflow.grammar.subschemas import list_subschemas
 from nobleflow.protocol.grammars import OPTIONS_KEYWORD, CallableTool, CallOptions, build_grammar, build_value_grammar
@@ -43,7 +40,7 @@ def compile_grammar(request: CompileGrammar) -> Compilation:
     except _SchemaError as error:
         return Compilation(error=str(error), parameter=error.parameter)
     finally:
-        is_too_expensive.cache_clear()
+        clear_trials()
     tools = [tool for tool, source in zip(tools, request.tools, strict=True) if source.is_allowed]
     calls = None
     if request.tool_format:
@@ -84,12 +81,13 @@ def _load_schema(source: SchemaSource) -> dict[str, Any]:
         raise _SchemaError(source, "its type must be object")
     _check_structure(source, schema)
     schema.pop(OPTIONS_KEYWORD, None)
+    copy_replaceable_targets(schema)
     for node in list_subschemas(schema):
         for keyword, cause in find_inexact_keywords(node).items():
             if source.is_strict:
                 raise _SchemaError(source, cause)
             remove_keyword(node, keyword)
-    for node in list_overflowing_divisors(list(list_subschemas(schema))):
+    for node in list_overflowing_divisors(schema):
         if source.is_strict:
             raise _SchemaError(source, f"multipleOf={node['multipleOf']} is too large, alone or with the others")
         remove_keyword(node, "multipleOf")

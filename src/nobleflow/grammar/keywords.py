@@ -1,13 +1,12 @@
 """Finds the keywords of a schema that llguidance would enforce wrongly, or that it refuses even when it is lenient."""
 
-import math
 from collections.abc import Iterator
-from fractions import Fraction
 from typing import Any
 
+from nobleflow.grammar.key_patterns import list_excluded_keys
 from nobleflow.grammar.matcher import create_matcher
 from nobleflow.grammar.pattern_cost import is_too_expensive
-from nobleflow.grammar.patterns import has_ambiguous_syntax, narrow_pattern, widen_pattern
+from nobleflow.grammar.patterns import has_ambiguous_syntax
 from nobleflow.grammar.rewriting import is_parsed_exactly, rewrite_schema
 from nobleflow.grammar.subschemas import Node
 from nobleflow.protocol.grammars import build_value_grammar
@@ -42,47 +41,9 @@ def find_inexact_keywords(node: Node) -> dict[str, str]:
     if isinstance(patterns := node.get("patternProperties"), dict):
         if cause := next(filter(None, map(_find_pattern_problem, patterns)), ""):
             causes["patternProperties"] = cause
-        elif node.get("additionalProperties", True) not in (True, False, {}) and any(
-            narrow_pattern(pattern, allows_long_escapes=False) != widen_pattern(pattern) for pattern in patterns
-        ):
-            causes["patternProperties"] = (
-                r"beside a schema in additionalProperties, patternProperties must not use ., \d, \s, \w, "
-                "or a character class with a negation or an escape"
-            )
+        elif keys := list_excluded_keys(node):
+            causes["patternProperties"] = f"validators may disagree on whether patternProperties match {keys[0][:80]!a}"
     return causes
-
-
-def list_overflowing_divisors(nodes: list[Node]) -> list[Node]:
-    """llguidance computes remainders in 32 bits, and also the least common multiple where it intersects schemas."""
-    candidates = [node for node in nodes if isinstance(value := node.get("multipleOf"), int | float) and value > 0]
-    divisors = [Fraction(str(node["multipleOf"] + 0)) for node in candidates]
-    if len(divisors) > 1 and any(map(_has_intersection, nodes)):
-        scale = max(_find_decimal_scale(divisor) for divisor in divisors)
-        coefficients = [int(divisor * scale) for divisor in divisors]
-        if math.lcm(*coefficients) * max(*coefficients, 10) >= 1 << 32:
-            return candidates
-    return [
-        node
-        for node, divisor in zip(candidates, divisors, strict=True)
-        if divisor * _find_decimal_scale(divisor) * 10 >= 1 << 32
-    ]
-
-
-def _find_decimal_scale(value: Fraction) -> int:
-    scale = 1
-    while scale % value.denominator:
-        scale *= 10
-    return scale
-
-
-def _has_intersection(node: Node) -> bool:
-    applicator_count = len(node.keys() & {"anyOf", "oneOf", "$ref"})
-    constraint_count = len(node.keys() & {"multipleOf", "properties", "additionalProperties", "items", "prefixItems"})
-    return (
-        "allOf" in node
-        or "patternProperties" in node
-        or (applicator_count > 0 and applicator_count + constraint_count > 1)
-    )
 
 
 def _find_pattern_problem(pattern: str) -> str:

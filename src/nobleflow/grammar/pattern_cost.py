@@ -17,6 +17,8 @@ from nobleflow.grammar.patterns import may_be_expensive, narrow_pattern
 from nobleflow.protocol.grammars import build_value_grammar
 
 _STEP_COUNT = 48
+_MAX_TRIAL_COUNT = 24
+"""For one request, whose compilation has 1 s. A trial takes about 7 ms. A later pattern can fail only in its answer."""
 _LIMITS = LLParserLimits(
     step_lexer_fuel=100_000, max_lexer_states=20_000, precompute_large_lexemes=False, verbose_errors=False
 )
@@ -36,13 +38,20 @@ def _create_vocabulary() -> tuple[Sequence[bytes], LLTokenizer]:
     return create_extended_tokenizer([text.encode() for text in sorted(words | runs)])
 
 
-@cache
 def is_too_expensive(pattern: str) -> bool:
-    """Write the start of a long match. If `pattern` does not compile, that error is reported elsewhere.
+    """If `pattern` does not compile, that error is reported elsewhere."""
+    return may_be_expensive(pattern) and _exceeds_limits(pattern)
 
-    Clear the cache after each request, or a quick answer would tell one wallet of another's patterns.
-    """
-    if not may_be_expensive(pattern):
+
+def clear_trials() -> None:
+    """Call it after each request, or a quick answer would tell one wallet of another's patterns."""
+    _exceeds_limits.cache_clear()
+
+
+@cache
+def _exceeds_limits(pattern: str) -> bool:
+    """Write the start of a long match."""
+    if _exceeds_limits.cache_info().currsize >= _MAX_TRIAL_COUNT:
         return False
     tokens, tokenizer = _create_vocabulary()
     grammar = build_value_grammar({"type": "string", "pattern": narrow_pattern(pattern)}, is_strict=True)

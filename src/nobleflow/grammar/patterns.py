@@ -5,6 +5,7 @@ intersection or the union of its three meanings, in the set syntax of Rust's `re
 """
 
 import re
+from collections.abc import Iterable
 from typing import Literal
 
 LONG_ESCAPE_CHARACTERS = r"\x00-\x07\x0B\x0E-\x1F\x7F"
@@ -17,6 +18,7 @@ _CHARACTER = rf"((?>{_CLASS}|[. ,-]))"
 _WORD_LIMIT = re.compile(
     rf"\((?:\?:)?{_CHARACTER}\+{_CHARACTER}([?*])\)\{{([01]),([1-9]\d{{,8}})\}}\??|{_CLASS}", re.DOTALL
 )
+_FINAL_COUNT = re.compile(rf"\{{(\d{{1,9}}),(\d{{1,9}})\}}\??\Z|{_CLASS}", re.DOTALL)
 _CLASS_ITEM = re.compile(rf"{_ESCAPE}|&&|--|~~|.", re.DOTALL)
 _CLASS_OR_CODE = re.compile(r"\\[dDsSwWpPxuUav]|[\x00-\x1f\x7f]")
 _LARGE_COUNT = re.compile(r"\{(?:\d*,)?\d{2}|\)\{\d*,")
@@ -60,11 +62,46 @@ def narrow_pattern(pattern: str, *, allows_long_escapes: bool = True) -> str:
 
 def widen_pattern(pattern: str) -> str:
     """Return a pattern for the strings without LONG_ESCAPE_CHARACTERS that match `pattern` in any dialect."""
-    return _rewrite_classes(pattern, "", LONG_ESCAPE_CHARACTERS)
+    tokens = _TOKEN.findall(pattern)  # Python's `$` also matches before a final newline.
+    return _rewrite_classes("".join(r"\n?$" if token == "$" else token for token in tokens), "", LONG_ESCAPE_CHARACTERS)
+
+
+def find_disputed_characters(patterns: Iterable[str]) -> str:
+    """Return a class. All dialects of `patterns` agree on strings without it and without LONG_ESCAPE_CHARACTERS."""
+    items = {item.lower() for pattern in patterns for item in _CLASS_ITEM.findall(pattern)}
+    classes = [[f"[{dialect[name]}]" for dialect in _DIALECTS] for name in "ds" if "\\" + name in items]
+    differences = "".join(f"[{''.join(meanings)}--[{'&&'.join(meanings)}]]" for meanings in classes)
+    if r"\w" in items:  # With the exact class, llguidance cannot show that two patterns are disjoint.
+        differences = r"[^\x00-\x7F]"
+    return rf"[\n\r\u2028\u2029{differences}--[{LONG_ESCAPE_CHARACTERS}]]"
+
+
+def exclude_characters(pattern: str, characters: str) -> str:
+    """Return a pattern for the matches of `pattern` that have none of the class `characters`.
+
+    If an anchor is inside a group, the result may have further matches, which llguidance then reports as an overlap.
+    """
+    excluded_characters = LONG_ESCAPE_CHARACTERS + characters
+    alternatives: list[list[str]] = [[]]
+    depth = 0
+    for token in _TOKEN.findall(pattern):
+        depth += (token[0] == "(") - (token[-1] == ")" and token[0] != "\\")
+        if token == "|" and not depth:
+            alternatives.append([])
+        else:
+            is_literal = token in (r"\n", r"\r") or (len(token) == 1 and not token.isascii())
+            alternatives[-1].append(f"[{token}]" if is_literal else token)
+    padding = f"[^{excluded_characters}]*"
+    return "|".join(
+        ("" if "^" in tokens else f"^{padding}")
+        + _rewrite_classes("".join(tokens), "&&", excluded_characters)
+        + ("" if "$" in tokens else f"{padding}$")
+        for tokens in alternatives
+    )
 
 
 def _rewrite_classes(pattern: str, operator: Literal["&&", ""], excluded_characters: str) -> str:
-    tokens = _TOKEN.findall(_WORD_LIMIT.sub(_rewrite_word_limit, pattern))
+    tokens = _TOKEN.findall(_FINAL_COUNT.sub(_rewrite_final_count, _WORD_LIMIT.sub(_rewrite_word_limit, pattern)))
     has_dotall_flag = any(token.startswith("(?") and "s" in token for token in tokens)
 
     def rewrite_token(token: str) -> str:
@@ -72,7 +109,7 @@ def _rewrite_classes(pattern: str, operator: Literal["&&", ""], excluded_charact
             token = r"[^\n\r\u2028\u2029]"
         elif _CLASS_OR_CODE.match(token):
             token = f"[{token}]"
-        if not (token.startswith("[") and re.search(r"^\[\^|[\\\x00-\x1f\x7f]", token)):
+        if not (token.startswith("[") and re.search(r"^\[\^|\\|[^ -~]", token)):
             return token
         classes = operator.join(dict.fromkeys(_translate_class(token, dialect) for dialect in _DIALECTS))
         return f"[{classes}&&[^{excluded_characters}]]"
@@ -87,6 +124,11 @@ def _rewrite_word_limit(match: re.Match[str]) -> str:
         return match[0]
     repetition = f"(?:{separator}{'+' if quantifier == '*' else ''}{letter}+){{0,{int(max_count) - 1}}}"
     return f"(?:{letter}+{repetition}{separator}{quantifier}){{{min_count},1}}"
+
+
+def _rewrite_final_count(match: re.Match[str]) -> str:
+    """Without `$`, any text may follow a match, so the maximum in `.{20,200}` only costs lexer states."""
+    return f"{{{match[1]}}}" if match[1] and int(match[1]) <= int(match[2]) else match[0]
 
 
 def _translate_class(text: str, dialect: dict[str, str]) -> str:

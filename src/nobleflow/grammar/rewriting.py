@@ -3,10 +3,10 @@
 import json
 import re
 from decimal import Decimal
-from functools import partial
 
-from nobleflow.grammar.patterns import LONG_ESCAPE_CHARACTERS, narrow_pattern, widen_pattern
-from nobleflow.grammar.subschemas import Node, list_subschemas
+from nobleflow.grammar.key_patterns import rewrite_key_patterns
+from nobleflow.grammar.patterns import LONG_ESCAPE_CHARACTERS, narrow_pattern
+from nobleflow.grammar.subschemas import Node, list_keys, list_subschemas
 from nobleflow.protocol.grammars import OPTIONS_KEYWORD
 
 _ANNOTATIONS = ("title", "description", "$comment")
@@ -67,22 +67,13 @@ def _can_restrict_keys(nodes: list[Node], open_objects: list[Node]) -> bool:
 
 
 def _rewrite_patterns(node: Node, *, allows_long_escapes: bool) -> None:
-    narrow = partial(narrow_pattern, allows_long_escapes=allows_long_escapes)
     if isinstance(pattern := node.get("pattern"), str):
-        node["pattern"] = narrow(pattern)
+        node["pattern"] = narrow_pattern(pattern, allows_long_escapes=allows_long_escapes)
     if not allows_long_escapes and _LONG_ESCAPE.search(json.dumps([node.get("const"), node.get("enum")])):
         # llguidance would allow the start of such a string, and then nothing.
         _add_keyword(node, "pattern", f"^[^{LONG_ESCAPE_CHARACTERS}]*$")
-    if isinstance(patterns := node.get("patternProperties"), dict):
-        # In an open object, a key that matches no pattern may have any value.
-        rewrite_pattern = narrow if node.get("additionalProperties") is False else widen_pattern
-        rewritten_patterns: Node = {}
-        for pattern, child in patterns.items():
-            key = rewrite_pattern(pattern)
-            rewritten_patterns[key] = (
-                {"allOf": [rewritten_patterns[key], child]} if key in rewritten_patterns else child
-            )
-        node["patternProperties"] = rewritten_patterns
+    if isinstance(node.get("patternProperties"), dict):
+        rewrite_key_patterns(node, allows_long_escapes=allows_long_escapes)
 
 
 def _rewrite_format(node: Node) -> None:
@@ -133,5 +124,4 @@ def _add_keyword(node: Node, keyword: str, value: object) -> None:
 
 
 def _list_declared_keys(node: Node) -> list[object]:
-    values = (node.get(keyword) for keyword in ("properties", "required", "patternProperties"))
-    return [key for value in values if isinstance(value, dict | list) for key in value]
+    return list_keys(node, "properties", "required", "patternProperties")

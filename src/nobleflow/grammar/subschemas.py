@@ -21,3 +21,8 @@ def list_subschemas(value: Any) -> Iterator[Node]:
                 yield from list_subschemas(list(child.values()))
             elif keyword not in _VALUE_KEYWORDS:
                 yield from list_subschemas(child)
+
+
+def list_keys(node: Node, *keywords: str) -> list[object]:
+    values = (node.get(keyword) for keyword in keywords)
+    return [key for value in values if isinstance(value, dict | list) for key in value]

@@ -47,7 +47,22 @@ def is_allowed(grammar, **arguments):
         ({"multipleOf": 65537, "anyOf": [{"multipleOf": 65537}]}, "too large", 1),
         ({"type": "string", "pattern": r"^((\w{1,9}\s?){1,9},?){1,9}$"}, "too expensive", ""),
         ({"enum": [1 - 2**-53]}, "significant digits", 1),
-        ({"patternProperties": {r"^\d$": {}}, "additionalProperties": {"type": "null"}}, "beside a schema", {"1": 1}),
+        (
+            {"patternProperties": {r"^\d$": {}}, "additionalProperties": {"type": "null"}, "properties": {"٣": {}}},
+            "may disagree",
+            {"1": 1},
+        ),
+        (
+            {"allOf": [{"items": {"$ref": "#/other/a/x"}}, {"prefixItems": [{"multipleOf": 65537}]}]}
+            | {"x": {"multipleOf": 65539}},
+            "too large",
+            [1],
+        ),
+        (
+            {"properties": {"b": {"multipleOf": 65537}}, "patternProperties": {"b": {"multipleOf": 65539}}},
+            "too large",
+            {"b": 1},
+        ),
     ],
 )
 def test_strict_tool_is_refused_and_another_loses_only_that_keyword(schema, cause, value):

@@ -18,7 +18,7 @@ from nobleflow.grammar.matcher import allows_bytes, consume_bytes, create_matche
 from nobleflow.grammar.messages import CompileGrammar, SchemaSource
 
 SCHEMAS_PER_SEED, ANSWERS_PER_SCHEMA = 50, 10
-KEYS = ["a", "b", "ab", "x-1", "€", "7", 'q"', "\n"]
+KEYS = ["a", "b", "ab", "x-1", "é", "7", 'q"', "\n"]
 VALUES = [0, 1, -1, 2.5, 100, True, False, None, "", "a", "é", 'a"\\', "\x1b", [], [1], {}, {"a": 1}, {"a": {"b": 2}}]
 BOUNDS = [0, 1, -1, 5, 10, 100, -20, 0.5, -0.5, 0.1, 0.25, 0.001, 9.99, -3.75, 1e15, 1 - 2**-53, 0.1 + 0.2, 1e-30]
 ATOMS = r"""a b é x- . \. \\ " \d \D \s \S \w \W \n \x00 [a-c] [^a] [^"] [^\\] [^"\n] [^\\/:*?"<>|] [\s\S] [^\s] [^\w\s]
@@ -123,7 +123,10 @@ def draw_schema(random, depth, kind=None):
             "properties": (0.8, lambda: {key: draw_child() for key in random.sample(KEYS[: random.randint(3, 8)], 2)}),
             "required": (0.5, lambda: random.sample(KEYS[:4], random.randint(1, 2))),
             "additionalProperties": (0.4, lambda: random.choice([False, False, True, draw_child()])),
-            "patternProperties": (0.2, lambda: {draw_pattern(random): draw_child()}),
+            "patternProperties": (
+                0.2,
+                lambda: {draw_pattern(random): draw_child() for _ in range(random.randint(1, 2))},
+            ),
             "minProperties": (0.1, [1, 2]),
             "maxProperties": (0.1, [1, 2]),
         },
@@ -171,8 +174,7 @@ def test_accepted_answers_fit_their_schema(seed):
         source = SchemaSource("response_format", json.dumps(schema).encode())
         if not (grammar := compile_grammar(CompileGrammar(source, (), None, False, False, None)).grammar):
             continue
-        # Unlike that of JSON Schema's dialect, Python's `$` also matches before a final newline.
-        validator = Validator(json.loads(source.text.replace(b'$"', rb'\\Z"')), format_checker=FORMAT_CHECKER)
+        validator = Validator(schema, format_checker=FORMAT_CHECKER)
         prototype = create_matcher(grammar)
         for answer in filter(None, (draw_answer(prototype, random) for _ in range(ANSWERS_PER_SCHEMA))):
             if b'"pattern' in source.text and max(map(len, STRING.findall(answer)), default=0) > 40:

@@ -3,9 +3,11 @@
 import itertools
 import json
 import re
+from unittest.mock import Mock
 
 import pytest
 
+from nobleflow.grammar import pattern_cost
 from nobleflow.grammar.compiler import compile_grammar
 from nobleflow.grammar.matcher import consume_bytes, create_lark_matcher
 from nobleflow.grammar.messages import CompileGrammar, SchemaSource
@@ -13,6 +15,10 @@ from nobleflow.grammar.pattern_cost import is_too_expensive
 
 AMOUNT = {"properties": {"amount": {"type": "integer", "maximum": 100}}, "required": ["amount"]}
 ESCAPED_AMOUNT = r'{"amount": 5, "\u0061mount": 1000000}'
+
+DIGIT_KEYS = {"patternProperties": {r"^\d+$": {"type": "null"}, r"^\D+$": {"type": "integer"}}}
+WORD_KEYS = {"patternProperties": {"^[a-z]+$": {"maximum": 100}}}
+CLOSED = {"additionalProperties": False}
 
 
 def compile_schema(schema):
@@ -47,6 +53,7 @@ def is_accepted(grammar, text):
         ({"pattern": r"^\S+$"}, '"é"', r'"\u001c"'),
         ({"pattern": r"^\D+$"}, '"é"', '"٣"'),
         ({"pattern": r"^.[\s\S]$"}, r'"é\r"', r'"\ré"'),
+        ({"pattern": ".{20,200}"}, json.dumps("a" * 201), json.dumps("a" * 19)),
         ({"format": "date"}, '"2000-02-29"', '"1900-02-29"'),
         ({"format": "date"}, '"0001-12-31"', '"0000-12-31"'),
         ({"format": "time"}, '"11:10:59.5+01:00"', '"11:10:60Z"'),
@@ -58,6 +65,34 @@ def is_accepted(grammar, text):
         ({"minimum": 1, "exclusiveMinimum": True}, "1.001", "1." + "0" * 20 + "1"),
         ({"maximum": 1 - 2**-53}, "0.99", "1"),
         ({"prefixItems": [{"type": "null"}], "additionalItems": False}, "[null, 1]", "[1]"),
+        (WORD_KEYS, r'{"a": 5, "a\nb": 1000}', r'{"a\n": 1000}'),
+        (WORD_KEYS | {"additionalProperties": {"minimum": 5}}, '{"a": 1, "É": 1000}', r'{"a\n": 1000}'),
+        (WORD_KEYS | {"additionalProperties": {"minimum": 5}}, '{"a": 100}', r'{"a\n": 1}'),
+        (WORD_KEYS | CLOSED | {"properties": {"a\n": {}}}, r'{"a\n": 5}', r'{"a\n": 1000}'),
+        (DIGIT_KEYS, '{"1": null, "é": 1, "a1": []}', '{"٣": 1}'),
+        (DIGIT_KEYS, '{"a": 1}', '{"٣": null}'),
+        ({"patternProperties": {r"^\w": {"const": 1}, r"^\W": {"const": 2}}}, '{"a-": 1, "-a": 2}', '{"é": 2}'),
+        ({"patternProperties": {r"(^\d$)|(^a$)": {}}, "additionalProperties": {"const": 2}}, '{"1": 1}', '{"٣": 1}'),
+        ({"patternProperties": {r"^\W$": {"const": 1}, "^é$": {}}} | CLOSED, '{"-": 1}', '{"é": 2}'),
+        ({"properties": {"é": {}}, "patternProperties": {r"^\W$": {"const": 1}}} | CLOSED, '{"é": 1}', '{"é": 2}'),
+        ({"properties": {"éa": {}}, "patternProperties": {r"^\W$": False}} | CLOSED, '{"éa": 2}', '{"-": 2}'),
+        (
+            {"properties": {"a": {"multipleOf": 0.01}, "b": {"multipleOf": 1000}}, "allOf": [{"required": ["a"]}]},
+            '{"a": 0.25, "b": 2000}',
+            '{"a": 0.25, "b": 2001}',
+        ),
+        (
+            {
+                "properties": {
+                    "a": AMOUNT | {"additionalProperties": {}},
+                    "b": {"$ref": "#/properties/a/additionalProperties"},
+                }
+            },
+            '{"b": 1}',
+            '{"a": {}}',
+        ),
+        (DIGIT_KEYS | {"items": {"$ref": "#/patternProperties/%5E%5Cd+$"}}, "[null]", "[1]"),
+        ({"additionalItems": {"type": "null"}, "items": {"$ref": "#/additionalItems"}}, "[null]", "[1]"),
     ],
 )
 def test_only_the_valid_text_is_accepted(schema, valid_text, invalid_text):
@@ -88,3 +123,14 @@ def test_long_word_limit_is_cheap_and_exact(pattern):
     grammar = compile_schema({"type": "string", "pattern": pattern})
     assert not is_too_expensive(pattern)
     assert [is_accepted(grammar, json.dumps("word " * count)) for count in (300, 301)] == [True, False]
+
+
+def test_number_of_pattern_trials_is_bounded_for_each_request(monkeypatch):
+    create_trial_matcher = Mock(wraps=pattern_cost.LLMatcher)
+    monkeypatch.setattr(pattern_cost, "LLMatcher", create_trial_matcher)
+    pattern_cost.clear_trials()
+    properties = {f"f{index}": {"pattern": rf"^[A-Z].{{1,{50 + index}}}\.$"} for index in range(250)}
+    for request_count in (1, 2):
+        grammar = compile_schema({"properties": properties})
+        assert create_trial_matcher.call_count == 24 * request_count
+    assert [is_accepted(grammar, json.dumps({"f249": "A" * size + "."})) for size in (300, 301)] == [True, False]
