@@ -31,14 +31,12 @@ The rewriting may only remove values. It removes those on which JavaScript, Pyth
 | Without `\u`, a key pattern with a literal control character matched every key. Our fix for escaped keys exposed that. | Those characters are removed from the pattern, which is then correctly empty. |
 | The bug of negated classes let a declared key take the schema of `patternProperties`. | Widened patterns avoid it too. |
 | Two `multipleOf` of 65,537 overflow 32 bits. So does one of 10⁹, as a direct test then showed. | 400 |
-| Python's `$` matches before a final newline, and its `\w` matches a declared key `é`. | None. JSON Schema prescribes ECMA-262, so the test avoids both. |
+| Python's `$` matches before a final newline, and its `\w` matches a declared key `é`. | None at first, because JSON Schema prescribes ECMA-262. [Both are now handled](bugs/rewrites-6-keys-evade-patterns.md). |
 
 Reading llguidance's source showed one more: `additionalItems` disables `prefixItems`. One drawn schema made llguidance allocate 17 GB, so limit the memory of a long run, as the compiler process does.
 On the final code, 1,200 new seeds (60,000 schemas) gave no invalid answer. Two of them were stopped because the validator backtracked.
 
 We also checked the other direction once. Of 2,096 plain ASCII answers that the original schemas allowed, the rewritten ones allowed all.
-
-A declared key is compared with `patternProperties` by the rewritten pattern. So a key such as `é`, which `\W` matches only in ECMA-262, does not get that pattern's schema in a closed object. We left that.
 
 ## Patterns that workers cannot follow
 

@@ -19,6 +19,8 @@ _MAX_TOKENS_PER_CUT = 32
 """The most tokens that a cut through a word, a special token or a placeholder adds."""
 _MAX_EXACT_DIGITS = 15
 _INDEX_DIGITS = 7
+_EDIT_CALL = re.compile(r"""\b(?:replace|split)\s*\(\s*(["'])((?:\\.|(?!\1)[^\\])+)\1""", re.DOTALL)
+_WHITESPACE_ESCAPES = {"n": "\n", "r": "\r", "t": "\t"}
 
 
 class _Placeholders:
@@ -80,7 +82,13 @@ class _RequestEscaper:
 
 
 class PromptBuilder:
-    def __init__(self, client: LlamaClient, control_tokens: dict[str, int], markers: Collection[str] = ()) -> None:
+    def __init__(
+        self,
+        client: LlamaClient,
+        control_tokens: dict[str, int],
+        markers: Collection[str] = (),
+        chat_template: str = "",
+    ) -> None:
         """`markers` are those of `control_tokens` that a message may contain, because a template looks for them."""
         self._client = client
         self._control_tokens = control_tokens
@@ -88,7 +96,13 @@ class PromptBuilder:
         """The index is the code point of a character that would begin a control token."""
         self._token_pattern = re.compile(f"({_build_pattern(control_tokens)})")
         # A template may trim two messages and join them, so the beginning of a token counts at the end of a text.
-        start_pattern = _build_pattern(control_tokens.keys() - markers, r"|\s*\Z")
+        start_pattern = _build_pattern(texts := control_tokens.keys() - markers, r"|\s*\Z")
+        if removed_texts := _list_removed_texts(chat_template):
+            # It also counts before a text that the template may remove, or that another removal may complete.
+            first_characters = re.escape("".join({text[0] for text in removed_texts}))
+            removal_pattern = _build_pattern(removed_texts, rf"|[{first_characters}]|\s*\Z")
+            searched_pattern = _build_pattern({*removed_texts, *markers})
+            start_pattern += f"|(?!{searched_pattern})(?:{_build_pattern(texts, '|')})(?:{removal_pattern})"
         self._start_pattern = re.compile(f"(?={start_pattern}).", re.DOTALL)
 
     async def build_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
@@ -139,7 +153,16 @@ async def create_prompt_builder(
     texts = {token_id: await client.detokenize([token_id]) for token_id in control_token_ids} | dict(marker_tokens)
     parsed_ids = await client.find_special_tokens([text for text in texts.values() if text])
     control_tokens = {text: token_id for token_id, text in texts.items() if token_id in parsed_ids}
-    return PromptBuilder(client, control_tokens, set(marker_tokens.values()))
+    chat_template = (await client.get_properties()).chat_template
+    return PromptBuilder(client, control_tokens, set(marker_tokens.values()), chat_template)
+
+
+def _list_removed_texts(chat_template: str) -> set[str]:
+    """Return the string literals that are the first argument of a `replace` or a `split`."""
+    return {
+        re.sub(r"\\(.)", lambda match: _WHITESPACE_ESCAPES.get(match[1], match[1]), literal)
+        for _, literal in _EDIT_CALL.findall(chat_template)
+    }
 
 
 def _build_pattern(texts: Collection[str], inner_alternative: str = "") -> str:
