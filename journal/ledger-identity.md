@@ -37,11 +37,13 @@ The first design had four holes, found by following a wrong version through each
 - **`status`** opens links to all ledger nodes, and adopted their versions.
 - **A router on the same unmounted disk** is empty too, and would pass the version on to the others. A router without an id now asks the nearest routers first, for up to 5 s. Beside a router of an earlier release, it takes no higher version from a ledger.
 
+An independent test then found [three](bugs/identity-1-restore-needs-a-router.md) [more](bugs/identity-2-late-mount-finalizes-upgrade.md) [holes](bugs/identity-3-empty-routers-skip-the-wait.md).
+
 ## What remains
 - An empty router that reaches no router with an id trusts the first ledger. That cannot be told from a new cluster.
 - Commands know no id. `wallet create` on the wrong ledger succeeds, and is lost with that ledger.
 - A ledger that 0.6.0 creates still raises routers of 0.5.0.
 
 ## Cost
-A service reads the identity in one more transaction each time it opens the database, so also in a failover. A client's first probe always has an operation. The first router of a new cluster with seeds waits for another, or for 5 s.
+A service reads the identity in one more transaction each time it opens the database, so also in a failover. A client's first probe always has an operation. The first router of a new cluster with seeds waits for all of them, or for 5 s.
 Nothing changes for a request.

@@ -8,7 +8,7 @@ Item = TypeVar("Item")
 
 class ExpiringSet(Generic[Item]):
     def __init__(self, lifetime_seconds: float) -> None:
-        self._lifetime_seconds = lifetime_seconds
+        self.lifetime_seconds = lifetime_seconds
         self._expiry_times: OrderedDict[Item, float] = OrderedDict()
 
     def __contains__(self, item: Item) -> bool:
@@ -18,7 +18,7 @@ class ExpiringSet(Generic[Item]):
         return len(self._expiry_times)
 
     def add(self, item: Item, now: float) -> None:
-        self._expiry_times[item] = now + self._lifetime_seconds
+        self._expiry_times[item] = now + self.lifetime_seconds
         self._expiry_times.move_to_end(item)
 
     def discard(self, item: Item) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 from dataclasses import replace
 
 import pytest
@@ -9,7 +10,9 @@ import pytest
 from nobleflow.ledger.client import LedgerError
 from nobleflow.ledger.known_ledger import KnownLedger
 from nobleflow.ledger.metadata.version_rules import SELECT_VERSION
+from nobleflow.ledger.service.identity import load_identity
 from nobleflow.ledger.service.server import serve_ledger
+from nobleflow.ledger.state import StateKeys
 from nobleflow.ledger.storage.interface import StandbyError
 from nobleflow.network.link import VersionMismatchError, connect_link
 from nobleflow.protocol.ledger import ConfirmLedger, GetWallets, RaiseClusterVersion, Settle
@@ -179,3 +182,27 @@ async def test_one_commit_raises_the_version_also_for_an_earlier_release(earlier
         assert await earlier_database.run_sql(SELECT_VERSION) == [(NEWEST_VERSION,)]
         await wait_until(lambda: handler.is_closed)
         assert earlier_options.cluster_version.value == NEWEST_VERSION
+
+
+@pytest.mark.parametrize("is_created", [False, True], ids=["unwritable", "created"])
+async def test_ledger_that_arrives_after_a_failed_start_keeps_its_version(earlier_database, tmp_path, is_created):
+    with contextlib.closing(earlier_database.create_storage()) as storage:
+        await storage.open()
+        await storage.run_transaction(StateKeys(), lambda state: setattr(state.totals, "deposits", int(is_created)))
+    mount_point = tmp_path / "mount" / "ledger"
+    with contextlib.closing(Database(mount_point).create_storage()) as storage:
+        if is_created:
+            await storage.open()
+            storage.close()
+            shutil.rmtree(mount_point)
+        else:
+            mount_point.parent.touch()
+            with pytest.raises(OSError, match="directory"):
+                await storage.open()
+            mount_point.parent.unlink()
+        shutil.copytree(tmp_path / "earlier", mount_point)
+
+        await storage.open()
+
+        assert (await load_identity(storage, None, NEWEST_VERSION)).initial_version == 1
+    assert await Database(mount_point).run_sql(SELECT_VERSION) == [(1,)]

@@ -131,3 +131,23 @@ def test_requests_with_a_schema_get_as_many_slots_of_a_full_fleet_as_plain_ones(
     accepted = wait_for_answers(cluster, cluster.clients)
 
     assert 0.35 < sum(client.request.constraint is not None for client in accepted) / len(accepted) < 0.65
+
+
+def test_reader_that_waits_for_a_grammar_worker_keeps_no_slot_of_another_worker():
+    cluster = create_cluster(3, slot_count=1)
+    cluster.worker_capabilities = ()
+    cluster.add_worker(router=cluster.routers[1], slot_count=1)
+    cluster.advance_time(2)
+    fields = ENDLESS | SCHEMA_FIELDS | {"api": "native", "has_messages": True}
+    returning = start_stream(cluster, wallet_id="wallet0", **fields)
+    returning.disconnect()
+    cluster.run_until(lambda: returning.receipt not in cluster.workers[0].agent.jobs)
+    cluster.advance_time(1)
+    assert start_stream(cluster, wallet_id="wallet1", **fields).error is None
+    token_count = cluster.query_stream(returning.receipt).token_count
+    returning.connect(cluster.routers[1])
+    cluster.advance_time(2)
+
+    plain = start_stream(cluster, wallet_id="wallet2", answer_length=5)
+
+    assert (plain.error, len(returning.token_ids)) == (None, token_count)

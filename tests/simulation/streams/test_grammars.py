@@ -240,6 +240,17 @@ def test_grammar_that_exhausts_a_small_fleet_is_refunded(worker_count):
     assert get_receipt_amounts(cluster, client.receipt) == (len(client.texts),) * 2
 
 
+def test_crash_of_the_only_back_end_is_not_blamed_on_the_grammar():
+    cluster = SimulatedCluster().start()
+    worker = add_worker(cluster)
+    client = open_stream(cluster)
+    worker.agent.handle_harmful_job(worker.agent.jobs[client.receipt])
+    cluster.advance_time(0.1)
+    worker.pause()
+    cluster.run_until(lambda: client.is_finished)
+    assert client.end.reason == "no_replacement"
+
+
 def test_matchers_are_reopened_a_few_at_a_time_and_no_worker_is_blamed(monkeypatch):
     monkeypatch.setattr("nobleflow.streams.leader.grammars.MIN_OPENING_BYTES", 1)
     monkeypatch.setattr("nobleflow.streams.leader.grammars._OPENING_SECONDS", 0)

@@ -3,7 +3,7 @@
 import secrets
 from typing import NamedTuple
 
-from nobleflow.ledger.metadata.version_rules import store_version
+from nobleflow.ledger.metadata.version_rules import VERSION_SUBJECT, store_version
 from nobleflow.ledger.state import LedgerState, StateKeys
 from nobleflow.protocol.ledger import CommitCounts, ConfirmLedger, CountResult, GetCommitCounts
 from nobleflow.protocol.versions import FIRST_VERSION
@@ -24,8 +24,13 @@ def read_identity(state: LedgerState) -> LedgerIdentity:
     return LedgerIdentity(f"{number:016x}" if number else "", state.fences.get(INITIAL_VERSION_SUBJECT, FIRST_VERSION))
 
 
-def assign_identity(state: LedgerState, initial_version: int) -> LedgerIdentity:
-    """An id that another service has assigned stays."""
+def assign_identity(state: LedgerState, creator_version: int) -> LedgerIdentity:
+    """An id that another service has assigned stays.
+
+    `creator_version` applies only to an unused ledger, because another may have replaced the one that was created.
+    """
+    is_used = state.totals.deposits or VERSION_SUBJECT in state.fences
+    initial_version = FIRST_VERSION if is_used else creator_version
     for subject, value in ((ID_SUBJECT, secrets.randbits(62) | 1), (INITIAL_VERSION_SUBJECT, initial_version)):
         if subject not in state.fences and value > FIRST_VERSION:
             state.fences[subject] = state.changes.fences[subject] = value

@@ -28,8 +28,8 @@ async def load_identity(storage: LedgerStorage, previous: LedgerIdentity | None,
             # This process may have its version only from that ledger, and must not raise another to it.
             raise ConfigError(f"the database no longer holds ledger_id={previous.ledger_id}; start the service again")
     elif storage.is_new or not identity.ledger_id:
-        initial_version = newest_version if storage.is_new else FIRST_VERSION
-        identity = await storage.run_transaction(keys, partial(assign_identity, initial_version=initial_version))
+        version = newest_version if storage.is_new else FIRST_VERSION
+        identity = await storage.run_transaction(keys, partial(assign_identity, creator_version=version))
     return identity
 
 

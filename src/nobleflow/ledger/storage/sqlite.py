@@ -103,7 +103,6 @@ class SqliteStorage:
         self._writer: MirroredWriter | None = None
 
     async def open(self) -> None:
-        self.is_new |= not any(path.exists() for path in self._paths)
         await self._open_writer()
         with self._open_transaction() as transaction:
             ((self.cluster_version,),) = transaction.read_rows(SELECT_VERSION)
@@ -120,7 +119,7 @@ class SqliteStorage:
         self.close()
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._handle_errors(), lock_directory(self._directory):
-            create_first_copy(self._paths)
+            self.is_new |= create_first_copy(self._paths)
         if not self.damage.suspects:
             # It also fails for a new ledger, a restored backup and an earlier schema.
             with suppress(DamageError), _translate_errors():

@@ -118,17 +118,18 @@ def inspect_copy(connection: sqlite3.Connection) -> Inspection | None:
     return None
 
 
-def create_first_copy(paths: Sequence[Path]) -> None:
-    """Create a new ledger unless a file of an earlier one exists. No crash leaves `paths[0]` without a schema."""
+def create_first_copy(paths: Sequence[Path]) -> bool:
+    """Create a ledger, or return False if an earlier one has a file. No crash leaves `paths[0]` without a schema."""
     directory = paths[0].parent
     if (directory / COMMIT_COUNT_FILE_NAME).exists() or any(any(directory.glob(f"{path.name}*")) for path in paths):
-        return
+        return False
     temporary_path = directory / f"new-{paths[0].name}"
     with closing(connect_copy(temporary_path)) as connection:
         _migrate_copy(connection, FIRST_VERSION)
         connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # That of close() reports no error.
     temporary_path.replace(paths[0])
     sync_path(directory)
+    return True
 
 
 def rebuild_copies(paths: Sequence[Path], cluster_version: int) -> bool:

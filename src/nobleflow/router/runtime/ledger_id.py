@@ -18,7 +18,7 @@ from nobleflow.router.admin.process_status import ProcessStatus
 
 ID_FILE_NAME = "ledger-id"
 JOIN_TIMEOUT_SECONDS = 5.0
-"""If no other router answers for this long, the cluster counts as new."""
+"""If no other router reports an id for this long, the cluster counts as new although a seed is unreachable."""
 _POLL_INTERVAL_SECONDS = 0.02
 
 logger = logging.getLogger(__name__)
@@ -38,27 +38,40 @@ async def inherit_ledger_id(
     membership: MembershipView,
     caller: PeerCaller,
     cluster_version: ClusterVersion,
-    timeout_seconds: float,
+    seeds: set[str],
 ) -> None:
-    """A machine that starts without its disk may run both an empty router and an empty ledger."""
+    """A machine that starts without its disk may run both an empty router and an empty ledger.
+
+    `seeds` are the other routers' configured addresses. An empty answer may be from a router that is asking too.
+    """
     if known_ledger.get_expected_id():
         return
 
-    def find_version_refusal(version: int) -> str | None:
+    def find_earlier_router_id() -> str | None:
         """A router of an earlier release reports no id, but it has told this one the cluster version."""
-        if version > cluster_version.value:
-            for peer in membership.list_peers():
-                if peer.is_alive and peer.info.versions.newest < cluster_version.supported.newest:
-                    return f"it has cluster_version={version}, unlike router_id={peer.info.router_id!r}"
+        for peer in membership.list_peers():
+            if peer.is_alive and peer.info.versions.newest < cluster_version.supported.newest:
+                return peer.info.router_id
         return None
 
+    def find_version_refusal(version: int) -> str | None:
+        router_id = find_earlier_router_id() if version > cluster_version.value else None
+        return router_id and f"it has cluster_version={version}, unlike {router_id=}"
+
     known_ledger.find_initial_refusal = lambda _: "this router is asking the others for the ledger's id"
-    deadline = time.monotonic() + timeout_seconds
+    deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
     while True:
-        routers = select_nearest_routers(info, [peer for peer in membership.list_peers() if peer.is_alive])
+        peers = [peer for peer in membership.list_peers() if peer.is_alive]
+        routers = select_nearest_routers(info, peers)
         answers = await caller.call_processes([router.process_id for router in routers], GetStatus())
         ledger_ids = [answer.ledger_id for answer in answers if isinstance(answer, ProcessStatus)]
-        if ledger_ids or time.monotonic() >= deadline:
+        has_asked_all = len(ledger_ids) == len(routers) and seeds <= {peer.info.peer_address for peer in peers}
+        if (
+            any(ledger_ids)
+            or has_asked_all
+            or (ledger_ids and find_earlier_router_id())
+            or time.monotonic() >= deadline
+        ):
             break
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
     if any(ledger_ids):

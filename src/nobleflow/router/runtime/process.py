@@ -81,7 +81,7 @@ from nobleflow.router.runtime.data_directory import DataDirectory
 from nobleflow.router.runtime.defects import guard_methods, install_exception_handlers, stop_process
 from nobleflow.router.runtime.driver import Driver
 from nobleflow.router.runtime.garbage_collection import run_collections
-from nobleflow.router.runtime.ledger_id import JOIN_TIMEOUT_SECONDS, inherit_ledger_id, load_known_ledger
+from nobleflow.router.runtime.ledger_id import inherit_ledger_id, load_known_ledger
 from nobleflow.router.runtime.ledger_progress import read_progress, store_progress
 from nobleflow.router.runtime.loop_monitor import LoopMonitor
 from nobleflow.router.runtime.moderation import ModerationMonitor, create_moderator
@@ -416,9 +416,9 @@ class RouterProcess:
 
     async def _inherit_ledger_id(self) -> None:
         driver, own_address = self._driver, format_address(self._config.get_advertise_host(), self._config.peer_port)
-        timeout_seconds = JOIN_TIMEOUT_SECONDS if set(self._config.seeds) - {own_address} else 0.0
+        seeds = set(self._config.seeds) - {own_address}
         await inherit_ledger_id(
-            self._known_ledger, self._info, driver.membership, driver.caller, self._cluster_version, timeout_seconds
+            self._known_ledger, self._info, driver.membership, driver.caller, self._cluster_version, seeds
         )
 
     async def _record_first_worker(self) -> None:

@@ -113,6 +113,8 @@ class SlotAllocator:
             if job.is_standby and placement.is_disruptive(pool.snapshot, worker, job.context_token_count, position):
                 session.preempt_job(job, now)
         pool.record_grant(request, worker)
+        if request.priority is Priority.RESUMPTION:
+            requested_pool.waiting_reader_wallets.discard(request.wallet_id)
         return OfferSlot(
             request.receipt,
             request.priority,
@@ -142,7 +144,7 @@ class SlotAllocator:
             pool.check_fleet(others, directory.get_neighbor_loads(key), loads_with_slots, now)
             for capable_pool in pool.capable_pools.values():
                 if capable_pool.is_advertised:
-                    capable_pool.check_fleet(directory.sum_peer_loads(capable_pool.key), others.worker_count)
+                    capable_pool.check_fleet(directory.sum_peer_loads(capable_pool.key), others.worker_count, now)
             for job, worker in list(pool.preemptible_jobs[Priority.UNREAD].items()):
                 if now - job.classified_at > UNREAD_JOB_TIMEOUT_SECONDS:
                     self._sessions[worker.worker_id].preempt_job(job, now)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from nobleflow.cluster.pool_load import PoolLoad
 from nobleflow.protocol.generation import encode_capability
 from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.messages import Priority, RequestSlot
 from nobleflow.scheduling.policy.priorities import POLICIES
 from nobleflow.scheduling.workers.worker_state import WorkerState
@@ -34,8 +35,7 @@ class CapablePool:
         self.free_slot_count = 0
         self._demand: set[str] = set()
         """The receipts in the parent's `demand` that need the capability."""
-        self._waiting_reader_wallets: set[str] = set()
-        """Those in the parent's `waiting_reader_wallets` that need the capability."""
+        self.waiting_reader_wallets: ExpiringSet[str] = ExpiringSet(parent.waiting_reader_wallets.lifetime_seconds)
         self._headroom_remainder = 0.0
         self._kept_slot_count = 0
         """The headroom, and this pool's part of the other processes' demand."""
@@ -85,8 +85,9 @@ class CapablePool:
         self.parent.remove_demand(receipt)
 
     def record_waiting_reader(self, wallet_id: str, now: float) -> None:
-        self._waiting_reader_wallets.add(wallet_id)
-        self.parent.record_waiting_reader(wallet_id, now)
+        self.waiting_reader_wallets.add(wallet_id, now)
+        if not self._is_fleet_mixed:  # Otherwise the parent would keep a slot that this reader cannot use.
+            self.parent.record_waiting_reader(wallet_id, now)
 
     def select_emptier_pool(self, request: RequestSlot, random: Random) -> ProcessId | None:
         """The parent's choice may have no such worker."""
@@ -98,7 +99,7 @@ class CapablePool:
         return self.free_slot_count + preemptible_count - self._count_withheld_slots()
 
     def _count_withheld_slots(self) -> int:
-        return len(self._demand) + len(self._waiting_reader_wallets) + self._kept_slot_count
+        return len(self._demand) + len(self.waiting_reader_wallets) + self._kept_slot_count
 
     def _count_preemptible_jobs(self, priority: Priority) -> int:
         return sum(worker.worker_id in self.workers for worker in self.parent.preemptible_jobs[priority].values())
@@ -115,12 +116,10 @@ class CapablePool:
     def set_preceding_slot_count(self, slot_count: int) -> None:
         self._headroom_remainder = slot_count * self._headroom_share % 1
 
-    def check_fleet(self, others: PoolLoad, other_worker_count: int) -> None:
+    def check_fleet(self, others: PoolLoad, other_worker_count: int, now: float) -> None:
         """`others` is the sum over all other such pools, whose parents have `other_worker_count` workers."""
         self._demand &= self.parent.demand.keys()
-        self._waiting_reader_wallets = {
-            wallet_id for wallet_id in self._waiting_reader_wallets if wallet_id in self.parent.waiting_reader_wallets
-        }
+        self.waiting_reader_wallets.remove_expired(now)
         self._is_fleet_mixed = bool(
             self.workers and (self.other_worker_ids or others.worker_count < other_worker_count)
         )

@@ -68,7 +68,6 @@ class WorkerPool:
         self.model = model
         self.workers: list[WorkerState] = []
         """Fastest prefill first, as of the last ranking."""
-        self.capable_pools = {name: CapablePool(self, name, config.headroom_share) for name in CAPABILITIES}
         self.snapshot = PoolSnapshot()
         self.slow_step_seconds, self._median_step_seconds = inf, 0.0
         self.slot_count = self.free_slot_count = self.standby_count = self.overflow_worker_count = 0
@@ -84,6 +83,7 @@ class WorkerPool:
         self._lost_holds: ExpiringSet[str] = ExpiringSet(3 * EXHAUSTION_SECONDS)
         self.waiting_reader_wallets: ExpiringSet[str] = ExpiringSet(EXHAUSTION_SECONDS)
         """Each has a returning reader that was just denied a slot, and asks again within that time."""
+        self.capable_pools = {name: CapablePool(self, name, config.headroom_share) for name in CAPABILITIES}
         self._headroom_remainder = 0.0
         """The fraction of a slot that the pools with lower process ids leave of their headroom."""
         self.shares = WalletShares(config.max_first_token_seconds)

@@ -11,6 +11,7 @@ _MIN_AGREEING_WORKERS = 2
 _MAX_AGREEING_WORKERS = 4
 _HARMLESS_TOKEN_COUNT = 64
 """This many tokens disprove earlier reports of harm or failure. A request may fail everywhere after a few tokens."""
+_NO_WORKER_IDS: frozenset[str] = frozenset()
 EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 """A prompt can make the model itself produce these."""
 
@@ -26,6 +27,7 @@ class FailedAttempts:
         "_prompt_refusals",
         "_proven_empty_count",
         "excluded_worker_ids",
+        "grammar_refusal_ids",
         "harmed_worker_ids",
         "suspects",
     )
@@ -47,8 +49,10 @@ class FailedAttempts:
         """The empty answers among them whose worker's previous answer was not empty. Others may always be empty."""
         self.harmed_worker_ids: dict[str, None] = {}
         """The workers that named this job when their back end crashed or blocked. A vanished one proves nothing."""
+        self.grammar_refusal_ids: frozenset[str] = _NO_WORKER_IDS
+        """The workers that blamed the stream's grammar after its first token. That counts as a report of harm."""
         self._excused_worker_ids: set[str] = set()
-        """Those of them that may get the stream again."""
+        """Those of `harmed_worker_ids` that may get the stream again."""
         self._harm_offset = 0
 
     @property
