@@ -10,6 +10,9 @@
 
 **Fix.** A widened `$` is `\n?$`. A declared key gets the schema of each pattern whose widened form matches it. Closed objects are also checked for [overlaps](rewrites-4-disjoint-key-patterns.md) in any dialect.
 
+We then tried 80 answers with unusual keys on each of 1,500 drawn objects. Before the fix, 705 accepted answers were invalid, and 26 after it: llguidance writes a declared key with a control character
+even where no other string may have one. Such a key is now forbidden too, and none was left.
+
 **Failed attempts and rejected options.** Widening `$` alone would have refused every anchored pattern beside a schema in `additionalProperties`. There, keys cannot have a line break instead.
 
 **Test.** `test_only_the_valid_text_is_accepted` in `tests/unit/grammar/test_rewriting.py`. `test_random_schemas.py` no longer replaces `$`, and declares `é`.

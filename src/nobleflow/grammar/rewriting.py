@@ -36,7 +36,10 @@ def rewrite_schema(schema: Node) -> Node:
         node for node in nodes if _list_declared_keys(node) and node.get("additionalProperties") is not False
     ]
     allows_long_escapes = not open_objects or _can_restrict_keys(nodes, open_objects)
+    forbids_long_keys = not allows_long_escapes and any(node.get("patternProperties") for node in nodes)
     for node in nodes:
+        if forbids_long_keys:
+            _forbid_long_keys(node)
         for keyword in _ANNOTATIONS:  # Requests that differ only in these then share a compiled grammar.
             if isinstance(node.get(keyword), str):
                 del node[keyword]
@@ -64,6 +67,14 @@ def _can_restrict_keys(nodes: list[Node], open_objects: list[Node]) -> bool:
         or any(node.get("additionalProperties", True) not in (True, {}) for node in open_objects)
         or any(re.search(r"[\x00-\x1f\x7f]", str(key)) for node in nodes for key in _list_declared_keys(node))
     )
+
+
+def _forbid_long_keys(node: Node) -> None:
+    """llguidance would write a declared key with LONG_ESCAPE_CHARACTERS, which no rewritten pattern matches."""
+    for key in list_keys(node, "properties", "required"):
+        is_long = isinstance(key, str) and re.search(f"[{LONG_ESCAPE_CHARACTERS}]", key)
+        if is_long and isinstance(node.setdefault("properties", {}), dict):
+            node["properties"][key] = False
 
 
 def _rewrite_patterns(node: Node, *, allows_long_escapes: bool) -> None:

@@ -1,6 +1,8 @@
 """With an invitation, `nobleflow worker --model NAME` gets the model, and runs llama-server only while it serves."""
 
+import asyncio
 import contextlib
+import json
 import signal
 from pathlib import Path
 
@@ -73,7 +75,10 @@ async def test_worker_resumes_a_download_over_https_and_runs_its_server(
     assert await generate_text() == expected_text
 
     server.kill()
-    server = await wait_for_events("server_starting", "connected")
+    await wait_for_events("server_starting")
+    async with asyncio.timeout(120):
+        while (event_name := json.loads(await worker.process.stdout.readline())["event"]) != "connected":
+            assert event_name != "probing"
     await run_command("pause", "--pause-dir", tmp_path)
     assert await wait_for_events("paused") is None
     await run_command("resume", "--pause-dir", tmp_path)

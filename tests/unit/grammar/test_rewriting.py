@@ -70,6 +70,7 @@ def is_accepted(grammar, text):
         (WORD_KEYS | {"additionalProperties": {"minimum": 5}}, '{"a": 100}', r'{"a\n": 1}'),
         (WORD_KEYS | CLOSED | {"properties": {"a\n": {}}}, r'{"a\n": 5}', r'{"a\n": 1000}'),
         (DIGIT_KEYS, '{"1": null, "é": 1, "a1": []}', '{"٣": 1}'),
+        ({"properties": {"\x1c": {}}, "patternProperties": {"[^a]": {"const": 1}}}, '{"b": 1}', r'{"\u001c": 2}'),
         (DIGIT_KEYS, '{"a": 1}', '{"٣": null}'),
         ({"patternProperties": {r"^\w": {"const": 1}, r"^\W": {"const": 2}}}, '{"a-": 1, "-a": 2}', '{"é": 2}'),
         ({"patternProperties": {r"(^\d$)|(^a$)": {}}, "additionalProperties": {"const": 2}}, '{"1": 1}', '{"٣": 1}'),
