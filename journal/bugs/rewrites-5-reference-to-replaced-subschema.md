@@ -1,6 +1,6 @@
 # rewrites-5: a `$ref` pointed at a subschema that the rewriting had replaced
 
-**Status.** Fixed for pointers from the root, in a schema without a nested `$id`.
+**Status.** Fixed for pointers from the root, in a schema without a nested `$id`. Open otherwise: see `tests/known_issues/test_schema_issues.py`.
 
 **Found by** an independent test of the unreleased fixes (run by a model).
 

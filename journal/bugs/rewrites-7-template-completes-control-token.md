@@ -1,6 +1,6 @@
 # rewrites-7: a template's edit completed a control token in a message
 
-**Status.** Fixed for `replace` and `split` with a string literal. The manual excludes templates with other edits.
+**Status.** Fixed for `replace` and `split` with a string literal. Open for other edits, such as `lower`: see `tests/known_issues/test_schema_issues.py`.
 
 **Found by** an independent test of the unreleased fixes (run by a model).
 
