@@ -19,6 +19,8 @@ It is in `client/background_reports.py`, and in `sendCloseReport` in JavaScript.
 Only the chosen option was built. The backoff grows by 1 s a round, so a report makes about 25 rounds at most. A constant one would have the reports of a long
 outage flood the routers as they return.
 
+At most 16 repeats of a process run at once, and in JavaScript all share one backoff. [The first version](bugs/reports-6-repeats-exhaust-the-caller.md) had neither.
+
 **A JavaScript stream has no `close`.** After a failed read it may be read again, so it is reported only at an abort, at its garbage collection, or at the
 program's end. The first attempt at the second never fired: the report kept its attempts, and the stack of an aborted attempt's reason refers to the stream.
 It now keeps only their outcomes. A stream with the application's own key and `attemptIndex` is reported only at an abort during a read, because

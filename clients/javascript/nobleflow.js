@@ -30,6 +30,8 @@ const HEDGE_BUDGET_PER_OPERATION = 0.1;
 // The routers' default resume window, after which they release the reservation themselves.
 const REPORT_TIMEOUT_MS = 300000;
 const REPORT_BACKOFF_MS = 1000;
+const MAX_REPORT_BACKOFF_MS = 24000;
+const MAX_CONCURRENT_REPEATS = 16;
 const EXIT_TIMEOUT_MS = 1000;
 // An unanswered report then also goes to the next router, so that several fit in EXIT_TIMEOUT_MS.
 const REPORT_HEDGE_MS = 250;
@@ -427,14 +429,33 @@ export function isFinalReportStatus(status) {
  * Calls `postReport` for each of `urls` until it returns true. If it never does, repeats that in the background for
  * REPORT_TIMEOUT_MS, or once more at exit. See journal/close-report-delivery.md.
  */
-export function sendCloseReport(urls, postReport, idleTimeoutMs, isExiting) {
+export async function sendCloseReport(urls, postReport, idleTimeoutMs, isExiting) {
   const deadline = performance.now() + REPORT_TIMEOUT_MS;
-  const sendRounds = async (isLastRound, delayMs) => {
-    const isAnswered = await sendReportRound(urls, postReport, isLastRound ? EXIT_TIMEOUT_MS : urls.length * REPORT_HEDGE_MS + idleTimeoutMs);
-    if (isAnswered || isLastRound || performance.now() >= deadline) return;
-    runAfterDelayOrAtExit((isAtExit) => sendRounds(isAtExit, delayMs + REPORT_BACKOFF_MS), delayMs);
-  };
-  return sendRounds(isExiting, REPORT_BACKOFF_MS);
+  const sendRound = (isLastRound) => sendReportRound(urls, postReport, isLastRound ? EXIT_TIMEOUT_MS : urls.length * REPORT_HEDGE_MS + idleTimeoutMs);
+  if ((await sendRound(isExiting)) || isExiting) return;
+  unansweredReports.push({ sendRound, deadline });
+  if (!isRepeatingReports) scheduleRepeats(REPORT_BACKOFF_MS);
+}
+
+// All reports share one backoff, in which Node.js is idle and can exit. Overlapping rounds would keep it running.
+let [unansweredReports, isRepeatingReports] = [[], false];
+
+function scheduleRepeats(delayMs) {
+  isRepeatingReports = true;
+  runAfterDelayOrAtExit(async (isExiting) => {
+    const reports = unansweredReports.splice(0).filter(({ deadline }) => performance.now() < deadline);
+    const failedReports = [];
+    let hasAnswer = false;
+    const sendUntilFailure = async () => {
+      for (let report; (report = reports.shift()); hasAnswer = true) {
+        if (!(await report.sendRound(isExiting))) return failedReports.push(report);
+      }
+    };
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_REPEATS }, sendUntilFailure));
+    unansweredReports = isExiting ? [] : [...reports, ...unansweredReports, ...failedReports];
+    isRepeatingReports = false;
+    if (unansweredReports.length) scheduleRepeats(Math.min((hasAnswer ? 0 : delayMs) + REPORT_BACKOFF_MS, MAX_REPORT_BACKOFF_MS));
+  }, delayMs);
 }
 
 /** Returns whether a router has answered. A slow request stays open beside the next router's. */

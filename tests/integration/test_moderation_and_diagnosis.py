@@ -191,3 +191,16 @@ async def test_router_trusts_a_new_authority_for_its_moderation_service(start_pr
             return await send_prompt(probe, router) == 200
 
         await wait_until(is_served, 30, interval_seconds=0.2)
+
+
+async def test_refusal_of_one_wallet_leaves_all_routers_ready(start_probe):
+    async with serve_moderation() as service:
+        probe = await start_probe(worker_count=1, router_options={"moderation_url": service.url})
+        routers, refused_wallet = probe.cluster.routers, await probe.cluster.create_wallet(1000)
+        service.refused_wallet_id = refused_wallet.wallet_id
+        assert [await send_prompt(probe, router, api_key=refused_wallet.api_key) for router in routers] == [503] * 3
+
+        assert await send_prompt(probe, routers[0]) == 200
+
+        await wait_until(lambda: all("moderation service answers again" in router.read_log() for router in routers), 60)
+        await probe.cluster.wait_until_ready(routers)

@@ -14,6 +14,7 @@ class ModerationService:
         self.inputs, self.headers = [], []
         self.fixed_response = None
         """A status and a body."""
+        self.refused_wallet_id = None
         self.disconnect_count = 0
         self.delay_seconds = 0.0
         self.may_answer = asyncio.Event()
@@ -35,6 +36,8 @@ class ModerationService:
         if self.disconnect_count:
             self.disconnect_count -= 1
             request.transport.close()
+        if self.refused_wallet_id and request.headers.get("Nobleflow-Wallet-Id") == self.refused_wallet_id:
+            return web.Response(status=429)
         if self.fixed_response:
             return web.Response(
                 status=self.fixed_response[0], body=self.fixed_response[1], headers={"Location": self.url}

@@ -17,6 +17,8 @@ REPORT_TIMEOUT_SECONDS = 300.0
 CLOSE_TIMEOUT_SECONDS = 1.0
 """For how long a client's close, and the program's exit, wait for reports."""
 _BACKOFF_STEP_SECONDS = 1.0
+_MAX_CONCURRENT_REPEATS = 16
+"""Each can have a connection to every router, and an outage accumulates thousands of reports."""
 
 
 class BackgroundReport:
@@ -53,8 +55,14 @@ class BackgroundReport:
                 async with asyncio.timeout(round_index * _BACKOFF_STEP_SECONDS):
                     await self._delay_end.wait()
             self._delay_end.clear()
-            if await send_round() or time.monotonic() >= deadline:
-                return
+            async with get_repeat_semaphore(os.getpid()) if round_index else contextlib.nullcontext():
+                if time.monotonic() >= deadline or await send_round():
+                    return
+
+
+@cache
+def get_repeat_semaphore(pid: int) -> asyncio.Semaphore:
+    return asyncio.Semaphore(_MAX_CONCURRENT_REPEATS)
 
 
 @cache

@@ -5,6 +5,7 @@ from math import inf
 
 import pytest
 
+from nobleflow.api.request_deadline import RequestDeadline
 from nobleflow.protocol.generation import GRAMMAR
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
@@ -151,3 +152,14 @@ def test_reader_that_waits_for_a_grammar_worker_keeps_no_slot_of_another_worker(
     plain = start_stream(cluster, wallet_id="wallet2", answer_length=5)
 
     assert (plain.error, len(returning.token_ids)) == (None, token_count)
+
+
+def test_request_that_has_used_half_its_deadline_still_waits_for_a_slot(monkeypatch):
+    cluster = create_cluster(2, slot_count=1)
+    blocker = start_stream(cluster, wallet_id="wallet0", answer_length=10, max_tokens=10)
+    monkeypatch.setattr(RequestDeadline, "measure_remaining_seconds", lambda _: 2.0)
+
+    client = start_stream(cluster, wallet_id="wallet1", answer_length=5)
+
+    assert client.error is None
+    assert client.accepted_at >= blocker.token_times[-1]

@@ -9,7 +9,7 @@ import httpx2
 import openai
 import pytest
 
-from nobleflow.client import ApiError, AsyncClient, openai_call
+from nobleflow.client import ApiError, AsyncClient, background_reports, openai_call
 from tests.support.javascript import run_script
 from tests.support.unit.clients import (
     CLOSE_PATH,
@@ -155,3 +155,27 @@ def test_only_a_prompt_retry_gets_the_key_of_a_timed_out_call(monkeypatch, delay
     clock.monotonic = lambda: delay_seconds
 
     assert calls.take_key(request) == expected
+
+
+async def test_repeats_of_many_reports_have_a_bounded_concurrency(monkeypatch):
+    monkeypatch.setattr(background_reports, "_BACKOFF_STEP_SECONDS", 0)
+    open_rounds, open_counts = [], []
+
+    async def send_round():
+        open_rounds.append(None)
+        open_counts.append(len(open_rounds))
+        await asyncio.sleep(0.05)
+        open_rounds.pop()
+        return True
+
+    for report in [background_reports.BackgroundReport(send_round, failed_round_count=1) for _ in range(100)]:
+        await report.wait_for_end()
+
+    assert len(open_counts) == 100 and max(open_counts) <= 16
+
+
+async def test_javascript_repeats_are_bounded_and_let_the_program_exit():
+    (result,) = await run_script("silent_reports.js")
+
+    assert result["maxOpenCount"] == 16
+    assert result["repeatCount"] < 160

@@ -58,8 +58,8 @@ class ModerationClient:
         self._pending_counts: Counter[str] = Counter()
         """By wallet."""
         self.is_failing = False
-        self._probe_headers: dict[str, str] = {}
-        """Those of the last failed call, since the service may refuse ids that it does not know."""
+        self.accepted_headers: dict[str, str] = {}
+        self._failed_headers: dict[str, str] = {}
         self.outcome_counts: Counter[str] = Counter()
 
     async def close(self) -> None:
@@ -100,17 +100,18 @@ class ModerationClient:
             message = f"moderation has flagged the prompt (content_policy_violation): {categories}"
             raise RequestError("content_policy_violation", message)
 
-    async def probe_service(self) -> None:
-        await self._call_service(self._probe_headers, PROBE_TEXT)
+    async def probe_service(self, headers: dict[str, str]) -> None:
+        await self._call_service(headers or self.accepted_headers or self._failed_headers, PROBE_TEXT)
 
     async def _call_service(self, headers: dict[str, str], text: str) -> _Verdict | None:
         try:
             async with asyncio.timeout(self.timeout_seconds):
                 verdict = await self._fetch_verdict(headers, text)
         except (aiohttp.ClientError, OSError, ValueError) as error:
-            self._probe_headers = headers
+            self._failed_headers = headers
             self._record_failure(error)
             return None
+        self.accepted_headers = headers
         if self.is_failing:
             self.is_failing = False
             logger.info("moderation service answers again")

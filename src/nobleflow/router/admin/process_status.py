@@ -44,6 +44,7 @@ class RuntimeMetrics(Struct, kw_only=True):
     """The configured models that have had a worker on any router."""
     moderation_counts: dict[str, int] = {}
     is_moderation_failing: bool = False
+    accepted_moderation_headers: dict[str, str] = {}
 
 
 class SegmentHealth(Struct):

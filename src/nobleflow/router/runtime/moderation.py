@@ -68,20 +68,27 @@ class ModerationMonitor:
         """One prompt may cause a failure, and a router that is not ready gets none that would show a recovery."""
         while moderator := self._moderator:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            router_id = None
             if moderator.is_failing:
-                await moderator.probe_service()
-            self._working_router_id = await self._find_working_router() if moderator.is_failing else None
+                router_id, headers = await self._find_working_router()
+                await moderator.probe_service(headers)
+            self._working_router_id = router_id if moderator.is_failing else None
 
-    async def _find_working_router(self) -> str | None:
-        """Ask all processes of one other router: the last one that worked, or a random one."""
+    async def _find_working_router(self) -> tuple[str | None, dict[str, str]]:
+        """Ask all processes of one other router: the last one that worked, or a random one.
+
+        Also return ids that its service accepts, so that the refusal of one wallet fails no router's check.
+        """
         processes = [peer.info for peer in self._membership.list_peers() if peer.is_alive]
         if not (router_ids := {info.router_id for info in processes} - {self._config.router_id}):
-            return None
+            return None, {}
         router_id = self._working_router_id or random.choice(sorted(router_ids))
         process_ids = [info.process_id for info in processes if info.router_id == router_id]
-        statuses = await self._caller.call_processes(process_ids, GetStatus())
-        is_working = all(
-            isinstance(status, ProcessStatus) and not (status.failed_checks or status.runtime.is_moderation_failing)
-            for status in statuses
-        )
-        return router_id if statuses and is_working else None
+        accepted_headers = [
+            status.runtime.accepted_moderation_headers
+            for status in await self._caller.call_processes(process_ids, GetStatus())
+            if isinstance(status, ProcessStatus) and not (status.failed_checks or status.runtime.is_moderation_failing)
+        ]
+        if not process_ids or len(accepted_headers) < len(process_ids):
+            return None, {}
+        return router_id, max(accepted_headers, key=len)

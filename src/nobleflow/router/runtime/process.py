@@ -571,5 +571,6 @@ class RouterProcess:
                 served_models=self._served_models.select_models(model.name for model in self._config.models),
                 moderation_counts=dict(moderator.outcome_counts) if (moderator := self._api_context.moderator) else {},
                 is_moderation_failing=moderator is not None and moderator.is_failing,
+                accepted_moderation_headers=moderator.accepted_headers if moderator else {},
             ),
         )

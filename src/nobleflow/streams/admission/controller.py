@@ -21,7 +21,6 @@ from nobleflow.protocol.keys import KeyAccount
 from nobleflow.protocol.ledger import ExtendReservation, FindIdempotencyKey, Reserve, ReserveResult, ReserveStatus
 from nobleflow.protocol.prices import PRICES_CLUSTER_VERSION
 from nobleflow.protocol.streams import KeyPolicy, NewStream
-from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.scheduling.expiring_set import ExpiringSet
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
 from nobleflow.streams.admission.refusals import (
@@ -367,7 +366,8 @@ class Admission:
         """A repeat needs no slot, so it waits only with an unknown key."""
         if reader.is_closed:
             return
-        clock, deadline = self._context.clock, reader.get_start_deadline() - START_TIMEOUT_SECONDS + MAX_WAIT_SECONDS
+        clock = self._context.clock
+        deadline = min(reader.created_at + MAX_WAIT_SECONDS, reader.get_start_deadline() - _REFUSAL_SECONDS)
         waiting = WaitingRequest(request, reader, has_waited, deadline)
         # An overloaded ledger's window must limit the lookups of refusals, and give each wallet its turn.
         is_ledger_busy = self._queue or self._context.ledger.get_latency_seconds() > _SLOW_LEDGER_SECONDS

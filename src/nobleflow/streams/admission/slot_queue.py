@@ -9,7 +9,7 @@ from nobleflow.streams.admission.retry_backlog import RetryBacklog
 from nobleflow.streams.readers.reader import Reader
 
 MAX_WAIT_SECONDS = 1.0
-"""From the request's arrival. Clients hedge only later, which would put it into other routers' queues too."""
+"""From the reader's creation. Clients hedge only later, which would put it into other routers' queues too."""
 MAX_REQUEST_COUNT = 64
 """About what the pool of a full process frees in that time."""
 
