@@ -255,7 +255,7 @@ class Handoff:
         ):
             # A grammar can exhaust the CPU budget of one correct worker after another.
             report = replace(report, refusal="harmful")
-            self._candidates.attempts.grammar_refusal_ids |= {report.worker_id}
+            self._candidates.attempts.record_grammar_refusal(report.worker_id)
         primary = self._primary
         if report.epoch > len(self._stream.assignments):
             return  # A later leader granted that epoch.
@@ -687,8 +687,7 @@ class Handoff:
 
     def _find_agreed_end(self, stage: SearchStage, now: float) -> EndStream | None:
         attempts, pool_size = self._candidates.attempts, self._pool_size.compute_bound(now)
-        refusal_count = sum(worker_id in attempts.harmed_worker_ids for worker_id in attempts.grammar_refusal_ids)
-        has_harmed_pool = stage is SearchStage.TIMED_OUT and refusal_count >= min(pool_size, 2)
+        has_harmed_pool = stage is SearchStage.TIMED_OUT and attempts.count_grammar_refusals() >= min(pool_size, 2)
         if (attempts.is_harm_confirmed or has_harmed_pool) and self._stream.request.required_capability:
             return EndStream("invalid_prompt")  # Its grammar can fail at any offset.
         verdict = decide_verdict(attempts, stage, self._stream.next_offset, pool_size)

@@ -11,7 +11,6 @@ _MIN_AGREEING_WORKERS = 2
 _MAX_AGREEING_WORKERS = 4
 _HARMLESS_TOKEN_COUNT = 64
 """This many tokens disprove earlier reports of harm or failure. A request may fail everywhere after a few tokens."""
-_NO_WORKER_IDS: frozenset[str] = frozenset()
 EMPTY_OUTPUT_VIOLATIONS = frozenset({"empty_answer", "empty_tokens"})
 """A prompt can make the model itself produce these."""
 
@@ -23,11 +22,11 @@ class FailedAttempts:
         "_excused_worker_ids",
         "_failed_worker_ids",
         "_generator_failures",
+        "_grammar_refusal_ids",
         "_harm_offset",
         "_prompt_refusals",
         "_proven_empty_count",
         "excluded_worker_ids",
-        "grammar_refusal_ids",
         "harmed_worker_ids",
         "suspects",
     )
@@ -49,7 +48,7 @@ class FailedAttempts:
         """The empty answers among them whose worker's previous answer was not empty. Others may always be empty."""
         self.harmed_worker_ids: dict[str, None] = {}
         """The workers that named this job when their back end crashed or blocked. A vanished one proves nothing."""
-        self.grammar_refusal_ids: frozenset[str] = _NO_WORKER_IDS
+        self._grammar_refusal_ids: tuple[str, ...] = ()
         """The workers that blamed the stream's grammar after its first token. That counts as a report of harm."""
         self._excused_worker_ids: set[str] = set()
         """Those of `harmed_worker_ids` that may get the stream again."""
@@ -115,6 +114,14 @@ class FailedAttempts:
             return
         self.harmed_worker_ids[worker_id], self._harm_offset = None, offset
         self._excused_worker_ids.discard(worker_id)
+
+    def record_grammar_refusal(self, worker_id: str) -> None:
+        if worker_id not in self._grammar_refusal_ids:
+            self._grammar_refusal_ids += (worker_id,)
+
+    def count_grammar_refusals(self) -> int:
+        """Count the reports of harm that name the grammar. The others may be any restart of a back end."""
+        return sum(worker_id in self.harmed_worker_ids for worker_id in self._grammar_refusal_ids)
 
     def excuse_harm(self, worker_id: str, offset: int) -> bool:
         """Count a report without excluding its worker. Return False, and do nothing, for a repeated or last one."""
