@@ -1,6 +1,6 @@
 # review-3: one conviction can stop all audits, and then every list of the ledger
 
-Status: open
+Status: fixed
 
 Found by an independent review of the design of release 0.6.0 (by a model). It was confirmed offline, and not on a real
 cluster.
@@ -19,12 +19,19 @@ auditor's round waits for it. Samples expire after 10 minutes. The timeout of 60
 `timeout_seconds` is unset, and the client does not cancel the service's scan. The next round lists that worker first
 and starts another scan. Three fill `MAX_CONCURRENT_REPORTS` (`ledger/service/scans.py`).
 
-## Proposed fix
+## Fix
 
-Run reversals beside the rounds, one at a time, in bounded periods with a stored cursor. Give every scan a deadline in
-the service. No fix has been tried.
+Reversals run beside the rounds, one at a time. Each scan has a timeout of 300 s in the service. After a timeout its period is divided by eight, and
+it doubles again after a quick scan, so a small ledger still needs one. Fixed periods would have cost an idle ledger 288 scans for a day.
+
+The cursor is in memory, so an auditor that restarts scans again from the newest receipt. Storing it would need a new field and operation, and would save
+only time. An index by payee would make the scan short, but [every settlement would pay for it](../ledger-schema-2.md).
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_scale_issues.py`:
-`test_review_3_audits_continue_during_the_scan_of_a_reversal`. It passes if the reversal returns at once.
+`test_audits_continue_during_the_scan_of_a_reversal` and `test_reversal_divides_a_period_that_is_too_long_for_one_scan` in
+`tests/integration/ledger/test_reversals.py`. The second imitates the timeouts. The fix was not run on a ledger of the peak's size.
+
+## Cost
+
+A reversal starts up to 1 s later, and waits for those before it. By the figures above, a day of the peak still takes 1 to 8 hours to scan.

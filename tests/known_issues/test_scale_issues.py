@@ -1,16 +1,12 @@
 """Open bugs of work that has no bound. Each test asserts the desirable behavior. See journal/bugs."""
 
-import asyncio
-from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
-from nobleflow.auditor import auditor
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.ledger.log import reports
 from nobleflow.protocol import ledger as protocol
-from nobleflow.protocol.audits import WorkerAudit
 from nobleflow.protocol.credentials import generate_secrets
 from nobleflow.protocol.revocations import RevocationList
 from nobleflow.router.runtime import revocation_sync
@@ -47,27 +43,6 @@ def test_review_2_query_moves_one_copy_of_a_stored_prompt(monkeypatch):
         assert summaries
 
     assert len(prompt_copies) <= 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="review-3: a round waits for a reversal's scan")
-async def test_review_3_audits_continue_during_the_scan_of_a_reversal(monkeypatch):
-    async def scan_forever(*_):
-        await asyncio.Event().wait()
-
-    monkeypatch.setattr(auditor, "reverse_streams", reversal := AsyncMock(side_effect=scan_forever))
-    monkeypatch.setattr(auditor, "POLL_INTERVAL_SECONDS", 0)
-    monkeypatch.setattr(auditor, "ROUND_SECONDS", 60)
-    audit = WorkerAudit("convicted", failed_receipts=["first", "second"])
-    page = SimpleNamespace(audits=[audit], backlog=None, running_seconds=0)
-    ledger = Mock(execute=AsyncMock(return_value=page))
-    task = asyncio.create_task(auditor.Auditor(ledger, AsyncMock(), {}, Mock()).run())
-    for _ in range(100):
-        await asyncio.sleep(0)
-    with check_setup():
-        assert reversal.called and task.cancel()
-    await asyncio.gather(task, return_exceptions=True)
-
-    assert ledger.execute.call_count > 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="review-5: each pass decodes every receipt")

@@ -7,7 +7,7 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 
 import msgspec
@@ -22,7 +22,7 @@ from nobleflow.auditor.verdicts import compute_mean_margin, judge_margins
 from nobleflow.ledger.client import LedgerClient, LedgerError, LedgerUnavailableError
 from nobleflow.protocol.audits import AuditLimits, MarginPool, ModelAudit, Sample, SampleOutcome, WorkerAudit
 from nobleflow.protocol.generation import GenerationRequest, ModelConfig
-from nobleflow.protocol.ledger import ListDueAudits, RecordVerdict, ReinstateWorker
+from nobleflow.protocol.ledger import GetWorkerAudits, ListDueAudits, RecordVerdict, ReinstateWorker
 from nobleflow.protocol.streams import StreamSummary
 
 POLL_INTERVAL_SECONDS = 1.0
@@ -69,13 +69,23 @@ class Auditor:
         self._scorer_lock = asyncio.Lock()
         self._last_scoring_seconds = 0.0
         self._running_seconds = 0
+        self._convicted_ids: dict[str, None] = {}
+        """The workers whose streams await their reversal."""
 
     async def run(self) -> None:
         """Run until cancelled, or raise ScorerFailedError."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._repeat_step(self.run_round))
+                group.create_task(self._repeat_step(self.run_reversal))
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+
+    async def _repeat_step(self, run_step: Callable[[], Awaitable[bool]]) -> None:
         while True:
             has_more_work = False
             try:
-                has_more_work = await self.run_round()
+                has_more_work = await run_step()
             except (LedgerError, LedgerUnavailableError, RoutersUnavailableError) as error:
                 self._metrics.errors.inc()
                 logger.warning("audits wait", extra={"reason": str(error)})
@@ -110,6 +120,20 @@ class Auditor:
             raise errors.exceptions[0] from None
         return time.monotonic() >= deadline
 
+    async def run_reversal(self) -> bool:
+        """Reverse one worker's streams, which can take hours. Return whether another worker waits."""
+        if (worker_id := next(iter(self._convicted_ids), None)) is None:
+            return False
+        try:
+            (audit,) = (await self._ledger.execute(GetWorkerAudits([worker_id]), LEDGER_TIMEOUT_SECONDS)).audits
+            if audit.is_convicted:
+                await reverse_streams(self._ledger, audit)
+                for sample in audit.samples:
+                    await self._record_verdict(audit, RecordVerdict(worker_id, sample.receipt, "reversed"))
+        finally:
+            del self._convicted_ids[worker_id]  # After a failure, the next round puts it behind the others.
+        return bool(self._convicted_ids)
+
     async def _audit_worker(self, audit: WorkerAudit, models: Mapping[str, ModelConfig], deadline: float) -> None:
         for sample in audit.samples:
             if audit.is_convicted or time.monotonic() >= deadline:
@@ -123,9 +147,7 @@ class Auditor:
                 if verdict := await self._find_verdict(audit, sample, (model and model.audit) or ModelAudit()):
                     audit = await self._record_verdict(audit, verdict)
         if audit.is_convicted:
-            await reverse_streams(self._ledger, audit)
-            for sample in audit.samples:
-                await self._record_verdict(audit, RecordVerdict(audit.worker_id, sample.receipt, "reversed"))
+            self._convicted_ids[audit.worker_id] = None
         elif audit.state == "suspended" and not audit.samples:  # The ledger decides whether it is due.
             reinstatement = ReinstateWorker(audit.worker_id, audit.suspension_count)
             self._log_change(audit, *(await self._ledger.execute(reinstatement, LEDGER_TIMEOUT_SECONDS)).audits)

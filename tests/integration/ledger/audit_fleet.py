@@ -85,8 +85,10 @@ class Fleet:
         scorers = {MODEL.name: (MODEL, scorer or SimulatedScorer(MODEL))}
         return Auditor(ledger or self.ledger, self, scorers, AuditorMetrics())
 
-    async def run_audits(self):
-        await self.create_auditor().run_round()
+    async def run_audits(self, ledger=None):
+        await (auditor := self.create_auditor(ledger)).run_round()
+        while await auditor.run_reversal():
+            pass
 
     async def pass_audits(self, worker_id, count):
         for _ in range(count):

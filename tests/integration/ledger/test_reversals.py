@@ -1,15 +1,22 @@
 """The money that convictions and pardons move, in a real ledger service."""
 
+import asyncio
+import time
+from unittest.mock import Mock
+
 import pytest
 
+from nobleflow.auditor import auditor, reversal
 from nobleflow.auditor.reversal import restore_reversed_pay, reverse_streams
 from nobleflow.ledger.audits.withheld_pay import IDLE_RELEASE_SECONDS
 from nobleflow.ledger.client import LedgerError
 from nobleflow.ledger.wallets.refund_rules import BUDGET_ALLOWANCE, DEPOSIT_TO_BUDGET_RATIO
 from nobleflow.protocol import ledger as protocol
 from nobleflow.protocol.audits import PROBATION_PASS_COUNT, SettledAnswer, StreamAudit
+from nobleflow.protocol.identifiers import decode_receipt, get_segment_time
 from tests.integration.ledger.audit_fleet import BALANCE, MODEL, TOKEN_COUNT, Fleet
 from tests.integration.ledger.support import build_reserve
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("database", ["sqlite-log", "postgres-log"], indirect=True)
 
@@ -169,3 +176,52 @@ async def test_sent_payout_of_withheld_pay_is_stored_once(fleet):
     (account,) = (await fleet.ledger.execute(payout)).accounts
 
     assert (account.paid_out, account.balance, account.withheld) == (50, 20, 20)
+
+
+async def test_audits_continue_during_the_scan_of_a_reversal(fleet, monkeypatch):
+    async def scan_forever(*_):
+        scan_start.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(auditor, "reverse_streams", scan_forever)
+    scan_start = asyncio.Event()
+    await fleet.answer("liar", 2, is_lie=True, is_drawn=True)
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(fleet.create_auditor().run())
+        await scan_start.wait()
+        await fleet.answer("honest", is_drawn=True)
+
+        async def has_passed():
+            return (await fleet.get_audit("honest")).pass_count == 1
+
+        await wait_until(has_passed, 30)
+        task.cancel()
+
+
+class SlowLedger:
+    """Each scan of more than `max_period_seconds` times out. The auditor's date is `end_time`."""
+
+    def __init__(self, ledger, end_time, max_period_seconds):
+        self._ledger, self._end_time, self._max_period_seconds = ledger, end_time, max_period_seconds
+
+    async def execute(self, operation, timeout_seconds):
+        if isinstance(operation, protocol.ListReceipts):
+            assert operation.timeout_seconds < timeout_seconds
+            end_time = get_segment_time(decode_receipt(operation.before)) if operation.before else self._end_time
+            if end_time - operation.since > self._max_period_seconds:
+                raise LedgerError(protocol.OperationError("invalid", "the search exceeded its timeout"))
+        return await self._ledger.execute(operation, timeout_seconds)
+
+
+@pytest.mark.parametrize("age_seconds", [40_000, 40_001, 86_400])
+async def test_reversal_divides_a_period_that_is_too_long_for_one_scan(fleet, monkeypatch, age_seconds):
+    await fleet.pass_audits("liar", PROBATION_PASS_COUNT)
+    streams = await fleet.answer("liar", 7, is_lie=True)
+    streams += await fleet.answer("liar", 2, is_lie=True, is_drawn=True)
+    end_time = int(time.time()) + age_seconds
+    monkeypatch.setattr(reversal, "time", Mock(time=lambda: end_time, monotonic=time.monotonic))
+    monkeypatch.setattr(reversal, "PAGE_SIZE", 3)
+
+    await fleet.run_audits(SlowLedger(fleet.ledger, end_time, 1000))
+
+    assert await fleet.list_refunds(streams) == [TOKEN_COUNT] * 9

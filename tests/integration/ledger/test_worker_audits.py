@@ -134,7 +134,7 @@ async def test_conviction_reverses_the_streams_since_the_last_pass_once_despite_
 
     for crash_index in itertools.count():
         try:
-            await fleet.create_auditor(CrashingLedger(fleet.ledger, crash_index)).run_round()
+            await fleet.run_audits(CrashingLedger(fleet.ledger, crash_index))
             break
         except LedgerUnavailableError:
             pass

@@ -13,6 +13,7 @@ from nobleflow.ledger.node import supervisor, wal_archive
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.launcher import ServerError
 from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.replication import Replication
 from tests.support.unit.ledger_nodes import MEMBERS, THIRD, create_database
 from tests.support.waiting import wait_until
 
@@ -101,3 +102,17 @@ async def test_only_archived_segments_before_the_checkpoint_are_removed(config, 
 
     assert sorted(path.read_text() for path in (tmp_path / "archive").iterdir()) == SEGMENT_NAMES[1:3]
     assert list((directory / "archive_status").iterdir()) == []
+
+
+@pytest.mark.parametrize(("reason", "removed_count"), [("No space left on device", 1), ("connection refused", 0)])
+async def test_clone_without_space_removes_the_old_archived_segments(config, reason, removed_count):
+    directory = config.postgres_directory / "pg_wal"
+    for name in SEGMENT_NAMES:
+        (directory / name).touch()
+        (directory / f"archive_status/{name}.{'ready' if name == SEGMENT_NAMES[1] else 'done'}").touch()
+    database = Mock(find_refusal_reason=lambda: None, read_redo_segment=AsyncMock(return_value=SEGMENT_NAMES[2]))
+    role = Mock(clone=Mock(result=Mock(side_effect=ServerError(f"pg_basebackup: {reason}"))))
+
+    await Replication._run_clone_step(Mock(_config=config, _database=database), role)
+
+    assert {path.name for path in directory.glob("?" * 24)} == set(SEGMENT_NAMES[removed_count:])

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
+import os
 import shutil
 import time
 
@@ -40,6 +42,7 @@ from nobleflow.ledger.node.roles import CloneRole, PrimaryRole, StandbyRole
 from nobleflow.ledger.node.stall_detector import StallDetector
 from nobleflow.ledger.node.status import HeartbeatFeed
 from nobleflow.ledger.node.voter_exchange import VoterExchange
+from nobleflow.ledger.node.wal_archive import remove_archived_segments
 
 BALLOT_TIMEOUT_SECONDS = 3.0
 """It doubles with each ballot that expires, so that slow disks still complete one."""
@@ -298,6 +301,8 @@ class Replication:
                 raise ReplacementError("its source has been promoted again")
         except (ServerError, ReplacementError) as error:
             self._report_waiting(f"the clone failed: {str(error)[-300:]}")
+            if os.strerror(errno.ENOSPC) in str(error):
+                await remove_archived_segments(self._config, self._database)
             self._retry_time = time.monotonic() + _RETRY_SECONDS
             return
         self._begin_change()

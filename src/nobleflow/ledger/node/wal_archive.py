@@ -1,6 +1,7 @@
 """Notices a WAL archive that accepts no files, and frees the disk that they have filled once it does again."""
 
 import asyncio
+import contextlib
 import logging
 import re
 import shlex
@@ -41,16 +42,12 @@ async def free_wal_space(
 
     A server could not do it: it may not start on a full disk, and a standby removes WAL only after a new checkpoint.
     """
-    directory, logged_reason = config.postgres_directory, None
+    logged_reason = None
     while has_archive(config):
         try:
-            # A backup's replay starts before the checkpoint in its pg_control.
-            if needs_space() and not database.find_refusal_reason() and not (directory / "backup_label").exists():
-                first_name = await database.read_redo_segment()
-                paths = sorted(directory.glob("pg_wal/" + "?" * 24), key=lambda path: path.name[8:])
-                for path in paths:
-                    if path.name[8:] < first_name[8:] and needs_space():  # The first 8 characters are the timeline.
-                        await _archive_and_remove(config, launcher, path)
+            for path in await _list_old_segments(config, database) if needs_space() else ():
+                if needs_space():
+                    await _archive_and_remove(config, launcher, path)
         except (ServerError, OSError) as error:
             if (reason := type(error).__name__) != logged_reason:
                 logged_reason = reason
@@ -58,15 +55,41 @@ async def free_wal_space(
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
 
+async def remove_archived_segments(config: NodeConfig, database: LocalDatabase) -> None:
+    """Make space for a clone. A detached server archives its WAL, but has no restartpoint at which to remove it."""
+    with contextlib.suppress(ServerError, OSError):  # The next failed clone tries again.
+        for path in await _list_old_segments(config, database) if has_archive(config) else ():
+            if _is_archived(path):
+                _remove_segment(path)
+
+
+async def _list_old_segments(config: NodeConfig, database: LocalDatabase) -> list[Path]:
+    """Return those that the next start does not need, the oldest first."""
+    directory = config.postgres_directory
+    # A backup's replay starts before the checkpoint in its pg_control.
+    if database.find_refusal_reason() or (directory / "backup_label").exists():
+        return []
+    first_name = await database.read_redo_segment()
+    paths = sorted(directory.glob("pg_wal/" + "?" * 24), key=lambda path: path.name[8:])
+    return [path for path in paths if path.name[8:] < first_name[8:]]  # The first 8 characters are the timeline.
+
+
 async def _archive_and_remove(config: NodeConfig, launcher: Launcher, path: Path) -> None:
     """A segment without the mark `done` may lack `ready` too, because the disk was full."""
-    marker_prefix = path.parent / "archive_status" / path.name
-    if not marker_prefix.with_suffix(".done").exists():
+    if not _is_archived(path):
         if not (template := config.postgres_parameters.get("archive_command")):
             raise ServerError(f"segment={path.name} is not archived, and postgres_parameter has no archive_command")
         values = {"%p": f"pg_wal/{path.name}", "%f": path.name, "%%": "%"}
         command = re.sub("%[pf%]", lambda match: values[match[0]], template)
         await launcher.run_tool(["sh", "-c", f"cd {shlex.quote(str(config.postgres_directory))} || exit\n{command}"])
+    _remove_segment(path)
+
+
+def _is_archived(path: Path) -> bool:
+    return (path.parent / "archive_status" / f"{path.name}.done").exists()
+
+
+def _remove_segment(path: Path) -> None:
     path.unlink()
-    for suffix in (".ready", ".done"):
-        marker_prefix.with_suffix(suffix).unlink(missing_ok=True)
+    for suffix in ("ready", "done"):
+        (path.parent / "archive_status" / f"{path.name}.{suffix}").unlink(missing_ok=True)
