@@ -1,7 +1,9 @@
 """Open bugs of calls during an outage. Each test asserts the promised behavior. See journal/bugs."""
 
 import asyncio
+import contextlib
 import struct
+import sys
 from unittest.mock import Mock
 
 import pytest
@@ -37,3 +39,35 @@ async def test_sdks_2_non_streaming_call_ends_at_its_retry_timeout(monkeypatch):
         await asyncio.gather(call, return_exceptions=True)
 
     assert done_calls
+
+
+HANDOVER_PROGRAM = """
+import sys, threading
+from nobleflow.client import Client, ClusterUnreachableError
+def hold_stream(stream):
+    threading.main_thread().join()
+    print("the main thread has ended", flush=True)
+    sys.stdin.read()
+stream = Client(sys.argv[1], "key", retry_timeout_seconds=0).create_stream(model="model", prompt_token_ids=[1])
+try:
+    stream.read_text()
+except ClusterUnreachableError:
+    threading.Thread(target=hold_stream, args=[stream]).start()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports-7: only the last reader's thread counts")
+async def test_reports_7_end_of_the_main_thread_spares_a_stream_that_another_thread_holds():
+    async with serve_responses([encode_response(502)]) as router:
+        with check_setup():
+            pipe = asyncio.subprocess.PIPE
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, "-c", HANDOVER_PROGRAM, router.url, stdin=pipe, stdout=pipe
+            )
+            assert await process.stdout.readline()
+        with contextlib.suppress(AssertionError):  # No report within the timeout.
+            await wait_until(lambda: router.reports, 30)
+        reports = list(router.reports)
+        await process.communicate(b"")
+
+    assert not reports
