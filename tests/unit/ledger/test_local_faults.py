@@ -116,3 +116,20 @@ async def test_clone_without_space_removes_the_old_archived_segments(config, rea
     await Replication._run_clone_step(Mock(_config=config, _database=database), role)
 
     assert {path.name for path in directory.glob("?" * 24)} == set(SEGMENT_NAMES[removed_count:])
+
+
+async def test_running_node_removes_only_as_many_archived_segments_as_its_disk_needs(config):
+    def needs_space():
+        check_results.append(len(list(directory.glob("?" * 24))) == len(SEGMENT_NAMES))
+        return check_results[-1]
+
+    directory, check_results = config.postgres_directory / "pg_wal", []
+    for name in SEGMENT_NAMES:
+        (directory / name).touch()
+        (directory / f"archive_status/{name}.done").touch()
+    database = Mock(find_refusal_reason=lambda: None, read_redo_segment=AsyncMock(return_value=SEGMENT_NAMES[3]))
+
+    async with run_task(wal_archive.maintain_free_space(config, database, needs_space)):
+        await wait_until(lambda: False in check_results)
+
+    assert {path.name for path in directory.glob("?" * 24)} == set(SEGMENT_NAMES[1:])

@@ -25,7 +25,7 @@ from nobleflow.ledger.node.status import HeartbeatFeed, create_session, serve_st
 from nobleflow.ledger.node.subreaper import adopt_orphans, kill_descendants
 from nobleflow.ledger.node.version1.formation import ELECTION_VERSION
 from nobleflow.ledger.node.version1.servers import PatroniServers
-from nobleflow.ledger.node.wal_archive import free_wal_space, monitor_archive
+from nobleflow.ledger.node.wal_archive import free_wal_space, maintain_free_space, monitor_archive
 from nobleflow.network.version_file import load_cluster_version
 
 _MONITOR_INTERVAL_SECONDS = 0.5
@@ -115,6 +115,7 @@ class Attempt:
                 group.create_task(self._run_servers(session, feed)),
                 group.create_task(self._monitor_local_faults()),
                 group.create_task(monitor_archive(self._config, self._status)),
+                group.create_task(maintain_free_space(self._config, self._database, self._has_low_disk_space)),
             ]
             await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
             logger.info("stopping the servers", extra={"reason": "signal" if stop_requested.is_set() else "rotation"})

@@ -55,21 +55,33 @@ async def free_wal_space(
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
 
-async def remove_archived_segments(config: NodeConfig, database: LocalDatabase) -> None:
-    """Make space for a clone. A detached server archives its WAL, but has no restartpoint at which to remove it."""
-    with contextlib.suppress(ServerError, OSError):  # The next failed clone tries again.
-        for path in await _list_old_segments(config, database) if has_archive(config) else ():
-            if _is_archived(path):
+async def maintain_free_space(config: NodeConfig, database: LocalDatabase, needs_space: Callable[[], bool]) -> None:
+    """Run until cancelled."""
+    while has_archive(config):
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        await remove_archived_segments(config, database, needs_space)
+
+
+async def remove_archived_segments(
+    config: NodeConfig, database: LocalDatabase, needs_space: Callable[[], bool] = lambda: True
+) -> None:
+    """A running server archives its WAL, but removes it only at a checkpoint, and a detached one never does."""
+    with contextlib.suppress(ServerError, OSError):  # The next call tries again.
+        for path in await _list_old_segments(config, database) if has_archive(config) and needs_space() else ():
+            if _is_archived(path) and needs_space():
                 _remove_segment(path)
 
 
 async def _list_old_segments(config: NodeConfig, database: LocalDatabase) -> list[Path]:
     """Return those that the next start does not need, the oldest first."""
     directory = config.postgres_directory
+    inode = directory.stat().st_ino
     # A backup's replay starts before the checkpoint in its pg_control.
     if database.find_refusal_reason() or (directory / "backup_label").exists():
         return []
     first_name = await database.read_redo_segment()
+    if directory.stat().st_ino != inode:  # A clone has replaced the database.
+        return []
     paths = sorted(directory.glob("pg_wal/" + "?" * 24), key=lambda path: path.name[8:])
     return [path for path in paths if path.name[8:] < first_name[8:]]  # The first 8 characters are the timeline.
 
@@ -90,6 +102,6 @@ def _is_archived(path: Path) -> bool:
 
 
 def _remove_segment(path: Path) -> None:
-    path.unlink()
+    path.unlink(missing_ok=True)
     for suffix in ("ready", "done"):
         (path.parent / "archive_status" / f"{path.name}.{suffix}").unlink(missing_ok=True)
