@@ -26,5 +26,5 @@ program's end. The first attempt at the second never fired: the report kept its 
 It now keeps only their outcomes. A stream with the application's own key and `attemptIndex` is reported only at an abort during a read, because
 the web page continues such a request in a new stream.
 
-**What remains.** A program that ends during the outage loses its report. So does one that is killed. At a Python program's exit, only the open streams
+**What remains.** A program that ends during the outage loses its report. So does one that is killed. The reports of an outage share the exit's 1 s, so with 0.15 s for a connection only about 100 are sent. At a Python program's exit, only the open streams
 that the main thread read last are reported, since another thread may still be reading its own.

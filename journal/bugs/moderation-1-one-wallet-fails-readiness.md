@@ -14,4 +14,5 @@ they may be the refused wallet's.
 
 **Test.** `test_refusal_of_one_wallet_leaves_all_routers_ready` in `tests/integration/test_moderation_and_diagnosis.py`.
 
-**Cost.** One optional field in a process's status. Until the other router has had a verdict, this one stays unready.
+**Cost.** One optional field in a process's status. Until the other router has had a verdict, this one stays unready. So it does
+if that verdict was for the wallet that is now refused, until the other router serves another wallet. A tester saw that only in a quiet cluster.

@@ -47,3 +47,23 @@ def test_rewrites_5_reference_to_additional_properties_works_beside_a_nested_id(
     source = SchemaSource("response_format", json.dumps(schema).encode())
 
     assert not compile_grammar(CompileGrammar(source, (), None, False, False, None)).error
+
+
+KEYED_OBJECT = {"type": "object", "patternProperties": {"^[a-z]+$": {"type": "boolean"}}}
+AMOUNTS = [define_object(amount={"type": "number", "multipleOf": divisor}) for divisor in (0.01, 1000)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewrites-12: the rewritten schema is refused")
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"type": "object", "patternProperties": {"^.{1,64}$": {}}, "additionalProperties": {"type": "string"}},
+        {"allOf": [KEYED_OBJECT, KEYED_OBJECT | {"additionalProperties": False}]},
+        define_object(payment={"allOf": [{"anyOf": AMOUNTS}]}),
+    ],
+    ids=["counted", "intersected", "union"],
+)
+def test_rewrites_12_schema_that_needs_a_rewrite_compiles(schema):
+    source = SchemaSource("response_format", json.dumps(schema).encode())
+
+    assert not compile_grammar(CompileGrammar(source, (), None, False, False, None)).error

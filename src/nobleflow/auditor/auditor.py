@@ -125,8 +125,8 @@ class Auditor:
         if (worker_id := next(iter(self._convicted_ids), None)) is None:
             return False
         try:
-            (audit,) = (await self._ledger.execute(GetWorkerAudits([worker_id]), LEDGER_TIMEOUT_SECONDS)).audits
-            if audit.is_convicted:
+            audits = (await self._ledger.execute(GetWorkerAudits([worker_id]), LEDGER_TIMEOUT_SECONDS)).audits
+            for audit in (audit for audit in audits if audit.is_convicted):  # A restore may have removed the row.
                 await reverse_streams(self._ledger, audit)
                 for sample in audit.samples:
                     await self._record_verdict(audit, RecordVerdict(worker_id, sample.receipt, "reversed"))

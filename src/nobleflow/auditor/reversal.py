@@ -36,7 +36,7 @@ async def reverse_streams(ledger: LedgerClient, audit: WorkerAudit) -> None:
 async def _list_unverified_receipts(ledger: LedgerClient, audit: WorkerAudit) -> AsyncIterator[list[ReceiptInfo]]:
     """The payee has no index, so each scan covers only a period that the ledger can read within its timeout."""
     search = ListReceipts(limit=PAGE_SIZE, worker_id=audit.worker_id, timeout_seconds=PERIOD_TIMEOUT_SECONDS)
-    search.min_audit_sequence, end_time = audit.verified_sequence + 1, int(time.time())
+    search.min_audit_sequence, end_time = audit.verified_sequence + 1, int(ledger.get_receipt_time())
     period_seconds = max(MIN_PERIOD_SECONDS, end_time - audit.unverified_since)
     while True:
         search.since, started_at = max(audit.unverified_since, end_time - period_seconds), time.monotonic()

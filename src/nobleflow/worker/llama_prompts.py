@@ -18,7 +18,10 @@ _PIECE_LENGTH = 8192
 _MAX_TOKENS_PER_CUT = 32
 """The most tokens that a cut through a word, a special token or a placeholder adds."""
 _MAX_EXACT_DIGITS = 15
-_INDEX_DIGITS = 7
+_INDEX_DIGITS = 8
+_CODE_POINT_COUNT = 0x110000
+_MAX_REPEAT_COUNT = 63
+"""A run of one character may be one token, so it shares a placeholder."""
 _EDIT_CALL = re.compile(r"""\b(?:replace|split)\s*\(\s*(["'])((?:\\.|(?!\1)[^\\])+)\1""", re.DOTALL)
 _WHITESPACE_ESCAPES = {"n": "\n", "r": "\r", "t": "\t"}
 
@@ -65,7 +68,10 @@ class _RequestEscaper:
         return self._escape_text(value) if isinstance(value, str) else value
 
     def _escape_text(self, text: str) -> str:
-        return self._start_pattern.sub(lambda match: self._add_placeholder(self._characters, ord(match[0])), text)
+        return self._start_pattern.sub(self._escape_run, text)
+
+    def _escape_run(self, match: re.Match[str]) -> str:
+        return self._add_placeholder(self._characters, (len(match[0]) - 1) * _CODE_POINT_COUNT + ord(match[1]))
 
     def _escape_number(self, text: str) -> int:
         if len(text) <= _MAX_EXACT_DIGITS and text.lstrip("-").isdigit():
@@ -93,7 +99,7 @@ class PromptBuilder:
         self._client = client
         self._control_tokens = control_tokens
         self._characters = _Placeholders()
-        """The index is the code point of a character that would begin a control token."""
+        """The index has the code point of a character that would begin a control token, and its number of repeats."""
         self._token_pattern = re.compile(f"({_build_pattern(control_tokens)})")
         # A template may trim two messages and join them, so the beginning of a token counts at the end of a text.
         start_pattern = _build_pattern(texts := control_tokens.keys() - markers, r"|\s*\Z")
@@ -103,7 +109,9 @@ class PromptBuilder:
             removal_pattern = _build_pattern(removed_texts, rf"|[{first_characters}]|\s*\Z")
             searched_pattern = _build_pattern({*removed_texts, *markers})
             start_pattern += f"|(?!{searched_pattern})(?:{_build_pattern(texts, '|')})(?:{removal_pattern})"
-        self._start_pattern = re.compile(f"(?={start_pattern}).", re.DOTALL)
+        self._start_pattern = re.compile(
+            rf"(?={start_pattern})(.)(?:(?={start_pattern})\1){{,{_MAX_REPEAT_COUNT}}}", re.DOTALL
+        )
 
     async def build_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
         """Raise PromptTooLongError if a long prompt exceeds `context_tokens`."""
@@ -143,7 +151,7 @@ class PromptBuilder:
         )
 
     def _restore_text(self, text: str) -> str:
-        return self._characters.pattern.sub(lambda match: chr(int(match[1])), text)
+        return self._characters.pattern.sub(_restore_run, text)
 
 
 async def create_prompt_builder(
@@ -155,6 +163,11 @@ async def create_prompt_builder(
     control_tokens = {text: token_id for token_id, text in texts.items() if token_id in parsed_ids}
     chat_template = (await client.get_properties()).chat_template
     return PromptBuilder(client, control_tokens, set(marker_tokens.values()), chat_template)
+
+
+def _restore_run(match: re.Match[str]) -> str:
+    repeat_count, code_point = divmod(int(match[1]), _CODE_POINT_COUNT)
+    return chr(code_point) * (repeat_count + 1)
 
 
 def _list_removed_texts(chat_template: str) -> set[str]:

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from unittest.mock import Mock
 
 import pytest
 
@@ -199,10 +198,13 @@ async def test_audits_continue_during_the_scan_of_a_reversal(fleet, monkeypatch)
 
 
 class SlowLedger:
-    """Each scan of more than `max_period_seconds` times out. The auditor's date is `end_time`."""
+    """Each scan of more than `max_period_seconds` times out. The ledger's date is `end_time`."""
 
     def __init__(self, ledger, end_time, max_period_seconds):
         self._ledger, self._end_time, self._max_period_seconds = ledger, end_time, max_period_seconds
+
+    def get_receipt_time(self):
+        return self._end_time
 
     async def execute(self, operation, timeout_seconds):
         if isinstance(operation, protocol.ListReceipts):
@@ -219,9 +221,14 @@ async def test_reversal_divides_a_period_that_is_too_long_for_one_scan(fleet, mo
     streams = await fleet.answer("liar", 7, is_lie=True)
     streams += await fleet.answer("liar", 2, is_lie=True, is_drawn=True)
     end_time = int(time.time()) + age_seconds
-    monkeypatch.setattr(reversal, "time", Mock(time=lambda: end_time, monotonic=time.monotonic))
     monkeypatch.setattr(reversal, "PAGE_SIZE", 3)
 
     await fleet.run_audits(SlowLedger(fleet.ledger, end_time, 1000))
 
     assert await fleet.list_refunds(streams) == [TOKEN_COUNT] * 9
+
+
+async def test_reversal_skips_a_worker_whose_row_a_restore_has_removed(fleet):
+    (instance := fleet.create_auditor())._convicted_ids["unknown"] = None
+
+    assert await instance.run_reversal() is False
