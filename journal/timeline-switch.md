@@ -51,8 +51,9 @@ All runs shared four cores with other tests.
 | The two fixes above | 144 of 144 trials passed | 144 of 144 |
 | With the transaction in the harness | Stopped by [storage-2](bugs/storage-2-vacuum-counted-as-aborted.md) | The same |
 | With that bug's first fix | 128 passed, and then it stopped again | 144 of 144 |
+| With its second fix | 144 of 144, in each of two runs | 144 of 144 |
 
-The whole sweep was not repeated after that bug's second fix. Release 0.6.0 failed both trials that it was given: one failover took 24 s and a clone, and the other had not recovered when it was ended after 100 s.
+Release 0.6.0 failed both trials that it was given: one failover took 24 s and a clone, and the other had not recovered when it was ended after 100 s.
 
 In the first runs, the time from the primary's crash to the first deposit had a median of 0.28 s (0.19 to 0.75 s) if the WAL ended inside a record, and of 0.46 s (0.34 to 1.13 s) at a segment's boundary.
 Those standbys had just made a checkpoint. Under load, the restart also writes the dirty buffers and replays the WAL since the last checkpoint, which was not measured.

@@ -71,10 +71,11 @@ class Fleet:
         audit = StreamAudit(is_drawn, is_enforced=self.model.audit.limits is not None)
         answer = SettledAnswer(audit, [worker_id for worker_id, _, _ in epochs], is_refusal)
         self.settlement = protocol.Settle(reserve.receipt, len(token_ids), *epochs[-1][:2], "bob", answer=answer)
-        if is_sampled := (await self.ledger.execute(self.settlement)).is_sampled:
-            digest, packed_ids = MODEL.compute_fingerprint_digest(), array("I", token_ids).tobytes()
-            evidence = Evidence(msgpack.encode(REQUEST), digest, False, packed_ids)
-            self.streams[reserve.receipt] = StreamSummary(None, assignments, 0, None, True, evidence=evidence)
+        digest, packed_ids = MODEL.compute_fingerprint_digest(), array("I", token_ids).tobytes()
+        evidence = Evidence(msgpack.encode(REQUEST), digest, False, packed_ids)
+        self.streams[reserve.receipt] = StreamSummary(None, assignments, 0, None, True, evidence=evidence)
+        if not (is_sampled := (await self.ledger.execute(self.settlement)).is_sampled):
+            del self.streams[reserve.receipt]
         return reserve.receipt, is_sampled
 
     async def answer(self, worker_id, count=1, *, is_lie=False, is_drawn=False):
