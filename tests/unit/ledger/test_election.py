@@ -120,3 +120,13 @@ def test_primary_stops_after_the_quorum_of_etcd_and_before_its_standbys():
     assert not may_stop_postgres(standby, {"a": primary})
     assert may_stop_postgres(standby, {}), "the primary may have crashed"
     assert may_stop_postgres(standby, {"a": NodeStatus(attempt_id="a", role="primary")}), "an elected one never stops"
+
+
+@pytest.mark.parametrize("phase", range(8))
+def test_standby_that_catches_up_after_each_slow_sync_stays_slow(phase):
+    detector, flushed, results = LagDetector(), 0, []
+    for position in range(100, 160):
+        flushed = position if position % 8 == phase else flushed
+        detector.record_positions(position, {"a": (flushed, flushed)})
+        results.append(detector.streaming_standbys["a"])
+    assert results[-1] and results == sorted(results)

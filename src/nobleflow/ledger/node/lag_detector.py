@@ -33,7 +33,10 @@ class LagDetector:
         self.streaming_standbys = {}
         for name, (flushed, replayed) in standby_positions.items():
             change = 1 if flushed < min_flushed or replayed < self._positions[0] else -1
-            self._scores[name] = min(max(self._scores.get(name, 0) + change, 0), 2 * _SLOW_SAMPLE_COUNT)
+            score = max(self._scores.get(name, 0) + change, 0)
+            if change > 0 and score == _SLOW_SAMPLE_COUNT:  # A slow standby also catches up briefly, after each sync.
+                score *= 2
+            self._scores[name] = min(score, 2 * _SLOW_SAMPLE_COUNT)
             self.streaming_standbys[name] = self._scores[name] >= _SLOW_SAMPLE_COUNT
         self._positions.append(position)
 
