@@ -248,6 +248,7 @@ class LogStorage:
                             self._cache.undo_logs.add(undo_log)
                             break
                 yield undo_log, row
+                await self.synchronize_cache()  # Only its batches show that another service has deleted a partition.
             finally:
                 self._cache.undo_logs.discard(undo_log)
         if not undo_log.is_complete:
