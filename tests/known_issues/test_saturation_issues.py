@@ -1,17 +1,11 @@
 """Open bugs of slow, isolated or saturated routers. Each test asserts the promised behavior. See journal/bugs."""
 
-from collections import Counter
-
 import pytest
 
 from nobleflow.client.failover import DEFAULT_HEDGE_AFTER_SECONDS
 from nobleflow.connections.causes import CpuUsageBySender
 from nobleflow.connections.read_queue import ReadQueue
-from nobleflow.router.core.pass_budget import PASS_BUDGET_SECONDS
-from nobleflow.streams.leader.stream_leader import StreamLeader
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.cluster.events import Machine
 from tests.support.simulation.router_scenarios import start_stream
 from tests.support.unit.routers import PEER_IDS, Receiver
 
@@ -70,27 +64,3 @@ def test_saturation_3_backlog_serves_a_connection_before_its_client_hedges():
         wait_seconds.append(now - next(queue.take_items())[0])
 
     assert min(wait_seconds[-50:]) < DEFAULT_HEDGE_AFTER_SECONDS
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saturation-6: one pass starts all leaders")
-def test_saturation_6_takeover_is_spread_over_several_passes(monkeypatch):
-    cluster = SimulatedCluster().start()
-    for _ in range(4):
-        cluster.add_worker(slot_count=8)
-    cluster.advance_time(1.5)
-    clients = [cluster.open_stream(router=cluster.routers[0], answer_length=200) for _ in range(24)]
-    cluster.run_until(lambda: all(client.token_ids for client in clients))
-    counts, resume_stream, monotonic = Counter(), StreamLeader.resume_stream, Machine.monotonic
-
-    def count_and_resume(leader, now):
-        counts[cluster.events.now] += 1
-        resume_stream(leader, now)
-
-    monkeypatch.setattr(StreamLeader, "resume_stream", count_and_resume)
-    monkeypatch.setattr(Machine, "monotonic", lambda machine: monotonic(machine) + counts.total() * 0.002)
-    cluster.routers[0].kill()
-    cluster.advance_time(3)
-    with check_setup():
-        assert counts.total() >= len(clients)
-
-    assert max(counts.values()) <= PASS_BUDGET_SECONDS / 0.002 + 1

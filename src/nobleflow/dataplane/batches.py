@@ -59,6 +59,11 @@ def build_run_batch(target: int, epoch: int, offset: int, token_ids: Sequence[in
     return RunBatch(bytearray(run), bytearray(np.array(token_ids, np.uint32)))
 
 
+def join_batches(batches: Sequence[RunBatch]) -> RunBatch:
+    runs, token_ids = [batch.runs for batch in batches], [batch.token_ids for batch in batches]
+    return RunBatch(bytearray().join(runs), bytearray().join(token_ids))
+
+
 def build_text_batch(target: int, offset: int, token_ids: Sequence[int], texts: Sequence[str]) -> TextBatch:
     batch, encoded_texts = build_run_batch(target, 0, offset, token_ids), [text.encode() for text in texts]
     text_ends = np.array(list(accumulate(map(len, encoded_texts))), np.uint32)

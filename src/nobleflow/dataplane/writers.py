@@ -106,6 +106,8 @@ class WriterRow(TableRow):
     is_open: bool
     awaits_proof: bool
     """Its reader has not been verified yet, which its owner must do before any run is accepted."""
+    holds_early_runs: bool
+    """It was inherited, and no reader has been verified since. See held_runs.py."""
     is_paced: bool
     """The epoch may be older than `epoch_started_at`, so tokens beyond the speed limit are deferred, not invalid."""
 
@@ -141,8 +143,7 @@ class WriterTable(Generic[Owner]):
 
     def count_empty_tokens(self, writer: WriterRow, token_ids: Words) -> int:
         """`token_ids` must be in the writer's vocabulary."""
-        boundaries = self._vocabularies.boundaries[writer.first_entry :]
-        return int(np.count_nonzero(boundaries.take(token_ids) == boundaries[1:].take(token_ids)))
+        return _count_empty_tokens(token_ids, self._vocabularies.boundaries, writer.first_entry)
 
     def set_stop_strings(self, writer: WriterRow, strings: Sequence[str], text: str, token_ids: Words) -> bool:
         """The answer so far is `text` and then `token_ids`. Return whether it already holds one of the strings."""
@@ -171,6 +172,14 @@ class WriterTable(Generic[Owner]):
             is_verified,
         )
         return [(number, RunBatch(runs, token_ids)) for number, runs, token_ids in batches], events
+
+
+@compile_kernel
+def _count_empty_tokens(token_ids: Words, boundaries: Words, first_entry: int) -> int:
+    count = 0
+    for index in range(len(token_ids)):
+        count += not get_entry_size(boundaries, first_entry + get_item(token_ids, index))
+    return count
 
 
 @compile_helper

@@ -37,12 +37,12 @@ class StreamDispatcher:
         self._holds = holds
         self._table = table
         self._context = table.context
-        self._streams = table.context.streams
+        self._find_stream_leader = table.inherited_streams.find_leader
         self._link_delays = LinkDelays(table.context.outbox)
         self._ended_streams = EndedStreams(table)
 
     def can_answer(self, receipt: str) -> bool:
-        return receipt in self._streams or self._ended_streams.can_answer(receipt)
+        return self._find_stream_leader(receipt) is not None or self._ended_streams.can_answer(receipt)
 
     def receive_worker_message(self, registry_id: ProcessId, message: LeaderMessage, now: float) -> None:
         if isinstance(message, RelayRuns):
@@ -54,7 +54,7 @@ class StreamDispatcher:
             return
         if isinstance(message, JobReport) and self._holds.receive_report(registry_id, message, now):
             return
-        leader = self._streams.get(message.receipt)
+        leader = self._find_stream_leader(message.receipt)
         if isinstance(message, JobReport):
             if leader:
                 leader.receive_report(registry_id, message, now)
@@ -80,7 +80,7 @@ class StreamDispatcher:
             self._context.outbox.send(process_id, ConfirmReaderGroup(refused_ids))
             return
         if isinstance(message, Unsubscribe):
-            if leader := self._streams.get(message.receipt):
+            if leader := self._find_stream_leader(message.receipt):
                 leader.receive_unsubscribe(message, now)
             if message.cancels and (
                 not leader.has_uncommitted_close if leader else self._knows_every_stream(message.receipt)
@@ -107,7 +107,7 @@ class StreamDispatcher:
 
     def _find_leader(self, request: Subscribe | Query) -> StreamLeader | None:
         """Return None if `request` is for this member's copy of an ended stream."""
-        leader = self._streams.get(request.receipt)
+        leader = self._find_stream_leader(request.receipt)
         return None if leader and leader.state.end is not None and self._concerns_deletion(request) else leader
 
     def _concerns_deletion(self, request: Subscribe | Query) -> bool:
@@ -121,7 +121,7 @@ class StreamDispatcher:
 
     def _receive_extra_offer(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         assert offer.worker_id is not None
-        if leader := self._streams.get(offer.receipt):
+        if leader := self._find_stream_leader(offer.receipt):
             leader.receive_extra_offer(registry_id, offer, now)
         elif not self._holds.has_slot(registry_id, offer):
             self._context.outbox.send(registry_id, StopJob(offer.receipt, offer.worker_id, 0))

@@ -79,7 +79,7 @@ class WorkerLink:
     def _arrive_at_router(self, receive, is_close):
         self._unread_input.append(receive)
         self._arrived_at = self.process.machine.monotonic()
-        if self.is_urgent or is_close:
+        if self.is_urgent or is_close or not self.worker_handle:  # A connection is urgent until its Hello.
             self.read_socket()
             self.process.core.handle_urgent_input()
         else:

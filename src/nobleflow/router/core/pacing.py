@@ -12,7 +12,7 @@ from typing import cast
 from msgspec import Struct
 
 from nobleflow.cluster.interface import MembershipView
-from nobleflow.dataplane.batches import RunBatch
+from nobleflow.dataplane.batches import join_batches
 from nobleflow.journal.messages import Heartbeat, HeartbeatReply
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.timeouts import MAX_FRAME_WAIT_SECONDS, RENEWAL_INTERVAL_SECONDS
@@ -115,9 +115,7 @@ def _merge_runs(messages: list[Struct]) -> list[Struct]:
     merged_messages: list[Struct] = []
     for message_type, group in groupby(messages, type):
         if message_type is RelayRuns:
-            batches = [cast(RelayRuns, message).batch for message in group]
-            runs, token_ids = [batch.runs for batch in batches], [batch.token_ids for batch in batches]
-            merged_messages.append(RelayRuns(RunBatch(bytearray().join(runs), bytearray().join(token_ids))))
+            merged_messages.append(RelayRuns(join_batches([cast(RelayRuns, message).batch for message in group])))
         else:
             merged_messages += group
     return merged_messages

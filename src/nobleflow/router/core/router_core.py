@@ -79,6 +79,7 @@ from nobleflow.streams.metrics import StreamMetrics
 from nobleflow.streams.readers.registry import ReaderRegistry
 from nobleflow.streams.records import Intent
 from nobleflow.streams.segments.allocator import SegmentAllocator
+from nobleflow.streams.segments.inherited_streams import InheritedStreams
 from nobleflow.streams.segments.redundancy import RedundancyController
 from nobleflow.streams.segments.table import Segment, SegmentTable
 from nobleflow.streams.service import StreamService
@@ -107,6 +108,8 @@ _SOURCE_TYPES = frozenset(get_args(SourceMessage))
 _VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
 
 TIMER_INTERVAL_SECONDS = 0.02
+FAILOVER_SECONDS = 1.0
+"""Nearly all clients of a failed process have reconnected by then."""
 
 
 class CoreHost(Timers, Protocol):
@@ -224,7 +227,8 @@ class RouterCore:
         )
         self._stream_checks = StreamChecks(context, PassBudget(clock, host, self._continue_stream_checks).has_time)
         self._leader_context = context
-        self._table = SegmentTable(context, self)
+        self._inherited_streams = InheritedStreams(context, PassBudget(clock, host, self._continue_takeover).has_time)
+        self._table = SegmentTable(context, self, self._inherited_streams)
         self._dispatcher = StreamDispatcher(self._table, self._holds)
         self._allocator = SegmentAllocator(self._table, info, membership)
         self.stream_service = StreamService(
@@ -316,6 +320,8 @@ class RouterCore:
         if process_id not in self._heard_peer_ids:
             return  # A failed redial. Only a message from a peer attaches a job or a lease to it.
         self._heard_peer_ids.remove(process_id)
+        self._ticks.expedite_steps(FAILOVER_SECONDS)
+        self._ticks.run_expedited_steps()
         self._send_messages()  # An election must end before the searches of the peer's clients and workers arrive.
         self._outbox.leader_hints.remove_process(process_id)
         self._registry.handle_link_reset(process_id, now)
@@ -336,6 +342,7 @@ class RouterCore:
         """Call it again after `compute_timer_delay`."""
         tick_seconds, now = self._ticks.tick_seconds, self._clock.monotonic()
         self._detect_pause(now, is_timer=True)
+        self._ticks.run_expedited_steps()
         if not tick_seconds:
             self._check_timeouts(self._pauses.checked_at)
             self._send_messages()
@@ -344,6 +351,10 @@ class RouterCore:
             if now >= self._next_stream_check_at - tick_seconds / 2:
                 self._check_streams(self._pauses.checked_at, now)
                 self._deliver_local_messages()
+
+    def is_in_failover(self) -> bool:
+        """Return whether streams wait for their clients to return, so that no new connection should wait for a tick."""
+        return self._ticks.is_expedited
 
     def compute_timer_delay(self) -> float:
         """The periodic work runs halfway between two ticks, where it delays no token."""
@@ -464,7 +475,7 @@ class RouterCore:
         return ProcessLoad(
             is_serving=self._can_advance_streams() and not (is_draining or self._is_secret_missing),
             accepts_segments=self.journal.is_storage_healthy() and not is_draining,
-            stream_count=len(self._streams) - self.metrics.pending_settlement_count,
+            stream_count=len(self._streams) + len(self._inherited_streams) - self.metrics.pending_settlement_count,
             pools={} if is_draining else self._registry.directory.get_local_loads(now),
             is_draining=is_draining,
             has_slow_disk=self.journal.is_storage_slow(),
@@ -499,8 +510,14 @@ class RouterCore:
         if busy_seconds:  # Its clients and workers will reach nearly every process.
             receiver_ids.update(peer.info.process_id for peer in self._membership.list_peers() if peer.is_alive)
             self._membership.balancer.divert_clients(busy_seconds)
+            self._ticks.expedite_steps(FAILOVER_SECONDS)
         for process_id in sorted(receiver_ids):
             self._outbox.send(process_id, Takeover(segment.segment_id, busy_seconds))
+        self._host.call_later(0, self._continue_takeover)
+
+    def _continue_takeover(self) -> None:
+        self._send_messages()
+        self._inherited_streams.start_queued_leaders()
 
     def handle_lost_segment(self, segment: Segment) -> None:
         self._admission.handle_lost_segment(segment)
@@ -551,6 +568,8 @@ class RouterCore:
             self._send_messages()
 
     def _propose_entries(self, is_between_ticks: bool) -> None:
+        if self._table.held_runs.batches:
+            self._detect_pause(self._clock.monotonic(), is_timer=False)
         self._deliver_local_messages()
         self._table.propose_entries(is_between_ticks)
         if self._ticks.tick_seconds:
@@ -696,6 +715,8 @@ class RouterCore:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:
                 self._outbox.leader_hints.record_takeover(message.segment_id, sender_id, message.busy_seconds, now)
+                if message.busy_seconds:
+                    self._ticks.expedite_steps(FAILOVER_SECONDS)
                 self._registry.handle_takeover(message.segment_id, now)
                 self._reader_registry.handle_takeover(message.segment_id, now)
             elif message_type not in (NoRuns, TickTime):

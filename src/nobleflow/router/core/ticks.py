@@ -3,6 +3,8 @@
 An idle process takes these three steps at once. A busy one starts them at each multiple of the tick on a clock that it
 shares with its peers. It proposes when it has the runs that they relay to it, and writes when it has their entries, so
 a token waits for one tick on any path.
+
+A failover is a chain of about 20 such steps, so for its duration they are *expedited*: none waits for a tick or a peer.
 """
 
 from collections import deque
@@ -163,9 +165,23 @@ class TickSchedule:
         self._is_extra_proposal_requested = self._is_write_requested = False
         self._tick_started_at = self._next_tick_at = 0.0
         """Both are early by `_EARLY_SHARE`."""
-        self._next_extra_proposal_at = -inf
+        self._next_extra_proposal_at = self._expedited_until = -inf
         self._clock_offset_seconds = -clock.monotonic()
         """The tick clock starts at 0, so a process that joins adopts the cluster's."""
+
+    @property
+    def is_expedited(self) -> bool:
+        return self._clock.monotonic() < self._expedited_until
+
+    def expedite_steps(self, seconds: float) -> None:
+        self._expedited_until = max(self._expedited_until, self._clock.monotonic() + seconds)
+
+    def run_expedited_steps(self) -> None:
+        """Call it before long work, which the event loop would otherwise run before the results of the last input."""
+        if self.tick_seconds and self.is_expedited and not self._is_proposal_pending:
+            self._is_extra_proposal_requested = False
+            self._propose_entries(True)
+            self._start_write()
 
     def get_tick_time(self) -> float:
         return self._clock.monotonic() + self._clock_offset_seconds
@@ -208,7 +224,7 @@ class TickSchedule:
             return
         now = self._clock.monotonic()
         due_time = max(now, self._next_extra_proposal_at)
-        if self.tick_seconds and due_time < self._next_tick_at:
+        if self.tick_seconds and (due_time < self._next_tick_at or self.is_expedited):
             self._is_extra_proposal_requested = True
             self._next_extra_proposal_at = due_time + _EXTRA_PROPOSAL_SHARE * self.tick_seconds
             self._timers.call_later(due_time - now, self._run_extra_proposal)
@@ -220,7 +236,7 @@ class TickSchedule:
         elif not self._is_write_requested:
             self._is_write_requested = True
             is_step_pending = self._is_proposal_pending or self.entry_barrier.awaited_ids
-            if not is_step_pending and self._clock.monotonic() < self._next_tick_at:
+            if not is_step_pending and (self._clock.monotonic() < self._next_tick_at or self.is_expedited):
                 self._timers.call_later(0, self._start_write)
 
     def request_replay(self, earliest_time: float) -> None:
@@ -237,12 +253,16 @@ class TickSchedule:
         self.run_barrier.stop_waiting()
         self.verdict_wait.stop_waiting()
         self.entry_barrier.stop_waiting()
+        self.run_expedited_steps()
         self._is_tick_scheduled, self._is_proposal_pending = False, True
         self._tick_started_at = self._next_tick_at
         if self.tick_seconds:
             self.request_flush()
         self._read_input()
-        self.run_barrier.start_waiting(self._tick_started_at, _MAX_WAIT_SHARE * self.tick_seconds)
+        self.run_barrier.start_waiting(self._tick_started_at, self._get_barrier_timeout())
+
+    def _get_barrier_timeout(self) -> float:
+        return 0.0 if self.is_expedited else _MAX_WAIT_SHARE * self.tick_seconds
 
     def _verify_runs(self) -> None:
         if self.tick_seconds and self._start_verification():
@@ -254,12 +274,14 @@ class TickSchedule:
         self._is_extra_proposal_requested = False
         self._is_proposal_pending, self._is_write_requested = False, bool(self.tick_seconds)
         self._propose_entries(False)
-        self.entry_barrier.start_waiting(self._tick_started_at, _MAX_WAIT_SHARE * self.tick_seconds)
+        self.entry_barrier.start_waiting(self._tick_started_at, self._get_barrier_timeout())
 
     def _run_extra_proposal(self) -> None:
         if self._is_extra_proposal_requested and not self._is_proposal_pending:
             self._is_extra_proposal_requested = False
             self._propose_entries(True)
+            if self.is_expedited:
+                self._start_write()
 
     def _start_write(self) -> None:
         if self._is_write_requested:

@@ -123,11 +123,15 @@ class Driver:
         self.core.check_timeouts()
         self.membership.check_timeouts()
         clients = self.client_connections
-        clients.set_deferred(self.worker_connections.is_deferred and len(clients) >= MIN_DEFERRED_CLIENT_COUNT)
+        self._update_client_deferral()
         clients.poll()  # Even if it finds nothing, it bounds the age of later input.
         if clients.is_deferred:
             # The requests that follow these handshakes are read together too, in time for the next tick.
             self._loop.call_later(delay_seconds / 4, clients.poll_without_accepting)
+
+    def _update_client_deferral(self) -> None:
+        is_loaded = self.worker_connections.is_deferred and len(self.client_connections) >= MIN_DEFERRED_CLIENT_COUNT
+        self.client_connections.set_deferred(is_loaded and not self.core.is_in_failover())
 
     def _measure_utilization(self) -> None:
         if time.monotonic() - self._clocks.wall_seconds >= UTILIZATION_INTERVAL_SECONDS:
@@ -176,6 +180,7 @@ class Driver:
     def handle_link_reset(self, process_id: ProcessId) -> None:
         self.membership.handle_link_reset(process_id)
         self.core.handle_link_reset(process_id)
+        self._update_client_deferral()
 
     def _send_frame(self, process_id: ProcessId, frame: PeerFrame) -> None:
         self.network.send_frame(process_id, encode_peer_frame(frame))

@@ -72,6 +72,10 @@ class ManagedStream(Protocol):
         """Whether a grammar process has tokens of the current epoch, or they wait for a late commit."""
 
     @property
+    def holds_early_runs(self) -> bool:
+        """Whether the stream was inherited, and keeps its worker's tokens until a reader returns."""
+
+    @property
     def missed_heartbeat_at(self) -> float:
         """When the previous leader's next heartbeat was due, or -inf."""
 
@@ -99,6 +103,9 @@ class ManagedStream(Protocol):
         """Return the time since the leader last heard from a follower."""
 
     def read_token_ids(self, start_offset: int) -> list[int]: ...
+
+    def release_early_runs(self) -> bool:
+        """Return whether they have the next token."""
 
 
 @dataclass(slots=True, eq=False)
@@ -373,7 +380,8 @@ class JobProxy:
         Return whether the job then needs no further command.
         """
         is_behind = report.awaits_assign or report.has_sent_last_token or report.next_offset > self._stream.next_offset
-        if report.awaits_assign and report.connection_number != self._assigned_connection_number:
+        needs_assign = report.awaits_assign or (is_behind and self._stream.holds_early_runs)
+        if needs_assign and report.connection_number != self._assigned_connection_number:
             self.send_assign(now)
             return True
         if is_behind and needs_tokens:

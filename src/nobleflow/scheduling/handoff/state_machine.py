@@ -160,7 +160,9 @@ class Handoff:
                 self._slot_kept_until = now + _READER_CHANGE_SECONDS
             else:
                 self._has_released_first_slot |= self._primary is None
-        if needs_tokens and self._primary and not self._is_committing:
+        if needs_tokens and self._stream.release_early_runs():
+            self._context.outbox.request_proposal()
+        elif needs_tokens and self._primary and not self._is_committing:
             self._primary.send_assign(now)
 
     def set_slot_priority(self, priority: Priority, age_seconds: float, now: float) -> None:

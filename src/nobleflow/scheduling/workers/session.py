@@ -315,6 +315,8 @@ class WorkerSession:
         if not job.epoch:
             self._extend_prefix(job, start_offset, now)
             self.jobs.set_urgent(job, is_urgent=start_offset > 0 and not job.has_early_tokens)
+        elif job.awaits_assign:  # Its stream has stalled since the worker's previous connection ended.
+            self.jobs.set_urgent(job, is_urgent=True)
         token_ids, finish_code = self._find_held_tokens(job, command)
         job.early_token_ids = []
         if job.awaits_assign or job.has_sent_last_token:

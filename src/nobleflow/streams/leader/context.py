@@ -36,6 +36,9 @@ class RecordSink(Protocol):
     def holds_next_token(self, writer: WriterRow) -> bool:
         """Return whether that token waits before the fence, because a commit is late."""
 
+    def release_early_runs(self, writer: WriterRow) -> bool:
+        """Pass them to the fence with the next proposal. Return False if the writer's next token is not among them."""
+
     def append_record(self, record: Record, size_bytes: int = 0) -> None: ...
 
     def get_quorum_silence_seconds(self) -> float: ...
@@ -43,7 +46,7 @@ class RecordSink(Protocol):
     def convert_to_unix_time(self, monotonic_time: float) -> float: ...
 
     def watch_tokens(self, leader: "StreamLeader") -> None:
-        """Call its `handle_committed_tokens` whenever tokens of the segment commit."""
+        """Call its `handle_committed_tokens` whenever tokens of its stream commit."""
 
     def unwatch_tokens(self, leader: "StreamLeader") -> None: ...
 

@@ -19,6 +19,7 @@ class StreamView:
     max_tokens = RowField[int]()
     next_offset = RowField[int]()
     last_token_at = RowField[float]()
+    holds_early_runs = RowField[bool]()
 
     def __init__(self, segment: RecordSink, state: StreamState, row: WriterRow, grammars: GrammarVerification) -> None:
         self._grammars = grammars
@@ -71,6 +72,9 @@ class StreamView:
 
     def get_quorum_silence_seconds(self) -> float:
         return self._segment.get_quorum_silence_seconds()
+
+    def release_early_runs(self) -> bool:
+        return self.row.holds_early_runs and self._segment.release_early_runs(self.row)
 
     def read_token_ids(self, start_offset: int) -> list[int]:
         if start_offset >= self._state.token_count:

@@ -53,6 +53,7 @@ class StreamWriter:
         row.max_tokens_per_second = model.max_tokens_per_second
         if state.assignments:
             # A process that has heard no leader since its start cannot know for how long there was none.
+            row.holds_early_runs = not (state.has_lent_slot or state.opening.request.required_capability)
             row.is_paced = segment.missed_heartbeat_at == -inf
             leaderless_seconds = 0.0 if row.is_paced else now - segment.missed_heartbeat_at
             row.epoch_started_at = now - self._estimate_epoch_age(context, leaderless_seconds, now)

@@ -10,7 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
-from nobleflow.dataplane.batches import RunBatch
+from nobleflow.dataplane.batches import RUN_DTYPE, RunBatch
 from nobleflow.dataplane.held_runs import HeldRuns
 from nobleflow.dataplane.tables import INDEX_MASK
 from nobleflow.dataplane.token_store import StallCause
@@ -27,11 +27,12 @@ from nobleflow.protocol.ledger import (
     ReserveResult,
     WithdrawReservation,
 )
-from nobleflow.protocol.timeouts import MAX_TICK_SECONDS, MAX_UNCHECKED_TAKEOVER_SECONDS
+from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
 from nobleflow.streams.records import Assign, Intent, Open, Record, Reject, Tokens, decode_records, encode_records
+from nobleflow.streams.segments.inherited_streams import InheritedStreams
 from nobleflow.streams.segments.snapshots import build_parts, restore_parts
 from nobleflow.streams.state import StreamState, apply_records, decode_archived_digest
 
@@ -74,8 +75,8 @@ class Segment:
         self.streams: dict[int, StreamState] = {}
         self._log_indexes = np.zeros(64, np.int64)
         """By stream index, the row in the token store."""
-        self._token_listeners: dict[StreamLeader, None] = {}
-        """The leaders that wait for tokens to commit."""
+        self._token_listeners: dict[int, StreamLeader] = {}
+        """By stream index, the leaders that wait for their tokens to commit."""
         self.intents: dict[int, Intent] = {}
         """Those without an OPEN or a REJECT."""
         self.rejected_indexes: set[int] = set()
@@ -152,6 +153,9 @@ class Segment:
     def holds_next_token(self, writer: WriterRow) -> bool:
         return self._table.held_runs.has_next_token(writer)
 
+    def release_early_runs(self, writer: WriterRow) -> bool:
+        return self._table.held_runs.release_writer(writer)
+
     @property
     def awaits_commit(self) -> bool:
         return self._commit_deadline < inf
@@ -169,10 +173,10 @@ class Segment:
         apply_records(self.streams, own_entries.popleft()[1] if is_own_entry else decode_records(payload), self)
 
     def watch_tokens(self, leader: StreamLeader) -> None:
-        self._token_listeners[leader] = None
+        self._token_listeners[leader.state.opening.stream_index] = leader
 
     def unwatch_tokens(self, leader: StreamLeader) -> None:
-        self._token_listeners.pop(leader, None)
+        self._token_listeners.pop(leader.state.opening.stream_index, None)
 
     def accept_stream(self, opening: Open, reservation: ReserveResult) -> StreamLeader:
         """Start the leader at once, so that the worker prepares while OPEN and ACCEPT commit."""
@@ -232,19 +236,16 @@ class Segment:
 
     def _resume_streams(self) -> None:
         self._table.journal.mark_log_verified(self.segment_id)
-        self.is_leading, context = True, self._table.context
+        self.is_leading, inherited_streams = True, self._table.inherited_streams
         self._delay_cause = StallCause.LEADER_CHANGE
-        busy_seconds = _predict_busy_seconds(len(self.streams))
-        busy_until = context.clock.monotonic() + busy_seconds
-        first_check_at = context.clock.monotonic() + min(busy_seconds, MAX_UNCHECKED_TAKEOVER_SECONDS)
         for index, stream in self.streams.items():
             if stream.info is None:
                 self.intents[index] = Intent(index, stream.opening.receipt, stream.opening.request.wallet_id)
             else:
-                leader = StreamLeader(context, self, stream, stream.info.max_tokens, stream.reserved_token_count)
-                leader.first_check_at = first_check_at
-                leader.standby.postpone_start(busy_until)
-                leader.resume_stream(context.clock.monotonic())
+                inherited_streams.add_stream(self, stream)
+        if busy_seconds := _predict_busy_seconds(len(inherited_streams)):
+            inherited_streams.postpone_optional_work(busy_seconds)
+        self._table.held_runs.hold_early_runs(self._table.context.clock.monotonic())
         for intent in self.intents.values():
             self.withdraw_intent(intent)
         self._table.events.handle_takeover(self, busy_seconds)
@@ -253,6 +254,7 @@ class Segment:
     def stop_leading(self) -> None:
         self.is_leading = self.accepts_streams = self._is_closing = False
         for stream in self.streams.values():
+            self._table.inherited_streams.remove_stream(stream.opening.receipt)
             if leader := self._table.context.streams.get(stream.opening.receipt):
                 leader.release_stream()
         self._records, self._entries = [], []
@@ -312,8 +314,10 @@ class Segment:
             context.metrics.delivered_token_count += len(record.token_ids) // 4
             for process_id, batch in context.token_store.list_deliveries(record, self._log_indexes):
                 context.outbox.send(process_id, LiveTokens(batch))
-            for leader in list(self._token_listeners):
-                leader.handle_committed_tokens()
+            if listeners := self._token_listeners:
+                stream_indexes = np.frombuffer(record.runs, RUN_DTYPE)["target"].tolist()
+                for leader in [listeners[index] for index in listeners.keys() & stream_indexes]:
+                    leader.handle_committed_tokens()
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:
         self._table.journal.write_archive_item(self.segment_id, stream_index, data)
@@ -340,9 +344,10 @@ class SegmentTable:
     journal: JournalPort
     """Set after construction, because the journal needs its observer first."""
 
-    def __init__(self, context: LeaderContext, events: SegmentEvents) -> None:
+    def __init__(self, context: LeaderContext, events: SegmentEvents, inherited_streams: InheritedStreams) -> None:
         self.context = context
         self.events = events
+        self.inherited_streams = inherited_streams
         self.segments: dict[SegmentId, Segment] = {}
         self._segments_by_number: dict[int, Segment] = {}
         self._segment_numbers = count()
@@ -367,9 +372,8 @@ class SegmentTable:
 
     def receive_runs(self, batch: RunBatch, now: float) -> None:
         if self.held_runs.batches:
-            for part in self.held_runs.filter_batch(batch, self.context.writers.table.rows):
-                self._check_runs(part, now)
-        else:
+            batch = self.held_runs.filter_batch(batch, self.context.writers.table.rows)
+        if batch.runs:
             self._check_runs(batch, now)
 
     def _check_runs(self, batch: RunBatch, now: float) -> None:
@@ -395,14 +399,22 @@ class SegmentTable:
 
     def propose_entries(self, is_between_ticks: bool) -> None:
         """An entry between two ticks costs each member a log write, so only those that may end a stall go then."""
-        for number in [key for key in self.held_runs.batches if not self._segments_by_number[key].awaits_commit]:
-            self._check_runs(self.held_runs.take_batch(number), self.context.clock.monotonic())
-            self.events.request_local_delivery()
+        if self.held_runs.batches:
+            self._release_held_runs(self.context.clock.monotonic())
         if self.context.grammars.queued_runs.runs:
             self.context.grammars.submit_runs(self.context.clock.monotonic())
         for segment in [item for item in self._dirty_segments if not is_between_ticks or item.may_end_stall()]:
             del self._dirty_segments[segment]
             segment.propose_entries()
+
+    def _release_held_runs(self, now: float) -> None:
+        for number in self.held_runs.list_held_segments():
+            if not self._segments_by_number[number].awaits_commit:
+                self._check_runs(self.held_runs.take_batch(number), now)
+                self.events.request_local_delivery()
+        if batch := self.held_runs.take_early_runs(self.context.writers.table.rows, now):
+            self.receive_runs(batch, now)
+            self.events.request_local_delivery()
 
     def force_close(self, segment_id: SegmentId) -> None:
         """Lead with the local copy and end every open stream as `journal_lost`. Raises ValueError without a copy."""
