@@ -31,6 +31,12 @@ hypothesis.settings.load_profile("seeded")
 ClusterFactory = Callable[..., Awaitable[LocalCluster]]
 
 
+def pytest_collection_finish() -> None:
+    """Each full collection of the modules and the test items would stop some test for 0.4 s of CPU time."""
+    gc.collect()
+    gc.freeze()
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item: pytest.Function) -> None:
     """A full collection of what earlier tests left would stop a cluster test's clients and proxies for seconds.
@@ -40,6 +46,8 @@ def pytest_runtest_setup(item: pytest.Function) -> None:
     if not {"start_cluster", "shared_cluster"}.isdisjoint(item.fixturenames):
         gc.collect()
         gc.freeze()
+    elif "caplog" in item.fixturenames:
+        gc.collect()  # asyncio logs an error when it finalizes an earlier test's failed future or pending task.
 
 
 @pytest.hookimpl(wrapper=True)
