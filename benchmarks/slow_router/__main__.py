@@ -4,14 +4,13 @@
 
 `--slow-cpu` must be outside the command's own CPUs. Compare with the fault `none`. See journal/slow-routers.md.
 
-A router needs 65% of its CPU at the peak, and so 130% at half speed. At the default scale it needs 0.18 cores, and the
+A router needs 65% of its CPU at the peak, and so 130% at half speed. At the default scale it needs 0.145 cores, and the
 default of `--cpu-share` gives the same shortage.
 """
 
 import argparse
 import asyncio
 import contextlib
-
 import shutil
 import tempfile
 import time
@@ -30,8 +29,12 @@ from nobleflow.bench.workload import read_workload
 from nobleflow.localcluster import ClusterConfig, LocalCluster
 from nobleflow.network.event_loop import run_event_loop
 
-ROUTER_COUNT = 8
+WORKLOAD_DIRECTORY = Path(__file__).parents[2] / "workloads"
+ROUTER_IDS = [f"router-{index}" for index in range(8)]
 SLOW_INDEX = 3
+KILLED_INDEX = 1
+"""Its first follower is the slow router."""
+KILL_SECONDS = 45
 STARTUP_SECONDS = 8
 FAULT_START_SECONDS = 20
 DRAIN_SECONDS = 20
@@ -55,28 +58,33 @@ REPORTED_KEYS = (
 
 
 def build_workload(options):
-    """Both have the requests, the fleet and the Wi-Fi outages of `short-storm`, with answers of up to 800 tokens.
+    """All have the requests, the fleet and the Wi-Fi outages of `short-storm`, with answers of up to 800 tokens.
 
-    The storm has three times its rate of losses, for enough samples, and its workers return after 15 s.
+    The storm has three times its rate of losses, for enough samples, and its workers return after 15 s. `crash` kills
+    a router that has the slow one as its successor.
     """
-    workload = read_workload(Path(__file__).parents[2] / "workloads/short-storm.toml")
+    workload = read_workload(WORKLOAD_DIRECTORY / "short-storm.toml")
     named_faults, seconds = {fault.name: fault for fault in workload.faults}, options.duration
-    worker_faults = [
+    scheduled_faults = [
         replace(fault, spread_s=seconds, count=round(fault.count * seconds / fault.spread_s))
         for fault in (named_faults["churn"], named_faults["wifi"])
     ]
     if options.workload == "storm":
         storm, storm_seconds = named_faults["storm"], seconds - FAULT_START_SECONDS
         count = round(3 * storm.count * storm_seconds / storm.spread_s)
-        worker_faults.append(
+        scheduled_faults.append(
             replace(storm, start_s=FAULT_START_SECONDS, spread_s=storm_seconds, count=count, duration_s=15.0)
         )
+    if options.workload == "crash":
+        crash = read_workload(WORKLOAD_DIRECTORY / "storm-with-router-crash.toml").faults[-1]
+        scheduled_faults.append(replace(crash, start_s=KILL_SECONDS, zone_index=KILLED_INDEX))
     return replace(
         workload,
+        zone_count=len(ROUTER_IDS),  # It only selects the killed router. The cluster has no zones.
         seed=options.seed,
         duration_s=seconds,
         warmup_s=FAULT_START_SECONDS,
-        faults=worker_faults,
+        faults=scheduled_faults,
         clients=replace(workload.clients, slow_share=0, abandon_share=0),
         requests=replace(workload.requests, answer_tokens=replace(workload.requests.answer_tokens, max=800)),
     )
@@ -95,8 +103,8 @@ async def inject_fault(cluster, start_time, options):
         await asyncio.sleep(start_time + options.duration + DRAIN_SECONDS - time.time())
 
 
-async def run_load(directory, workload, options):
-    config = ClusterConfig(directory=directory / "cluster", router_count=ROUTER_COUNT, tls=True, network_faults=True)
+async def run_load(directory, cluster_directory, workload, options):
+    config = ClusterConfig(directory=cluster_directory, router_count=len(ROUTER_IDS), tls=True, network_faults=True)
     async with LocalCluster(config) as cluster:
         settings = RunSettings(
             workload_name=f"slow-router-{options.workload}",
@@ -113,27 +121,26 @@ async def run_load(directory, workload, options):
             inject_fault(cluster, start_time, options),
         )
     shutil.move(config.directory / "logs", directory)
-    shutil.rmtree(config.directory)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("fault", choices=["none", "half-speed", "stutter", "loss"])
-    parser.add_argument("--workload", choices=["calm", "storm"], default="calm")
+    parser.add_argument("--workload", choices=["calm", "storm", "crash"], default="calm")
     parser.add_argument("--slow-cpu", type=int, default=0)
-    parser.add_argument("--cpu-share", type=float, default=0.14, help="of a core, for the router at half speed")
-    parser.add_argument("--scale", type=float, default=0.02)
+    parser.add_argument("--cpu-share", type=float, default=0.11, help="of a core, for the router at half speed")
+    parser.add_argument("--scale", type=float, default=0.014)
     parser.add_argument("--duration", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--history", type=Path, help="keeps the history and the logs in this new directory")
     options = parser.parse_args()
     workload = build_workload(options)
     with tempfile.TemporaryDirectory() as name:
-        directory = options.history or Path(name)
-        directory.mkdir(exist_ok=not options.history)
-        run_event_loop(run_load(directory, workload, options))
+        directory = options.history or Path(name, "history")
+        directory.mkdir()
+        run_event_loop(run_load(directory, Path(name, "cluster"), workload, options))
         report = evaluate_history(directory, workload, {}, [directory / "report.json"])
-        groups = collect_stalls(directory, f"router-{SLOW_INDEX}", FAULT_START_SECONDS)
+        groups = collect_stalls(directory, ROUTER_IDS[SLOW_INDEX], FAULT_START_SECONDS)
     result = {"fault": options.fault, "workload": options.workload, "seed": options.seed}
     result |= {key: getattr(report, key) for key in REPORTED_KEYS}
     print(

@@ -83,7 +83,9 @@ def collect_stalls(directory, slow_id, fault_start_seconds):
         )
         kinds = {fault.kind for job in stream.list_assigned_jobs() for fault in faults.list_job_faults(job)}
         groups["slow router" if is_own else "others"].append(row)
-        if not is_own and not kinds:
+        if not is_own and faults.list_node_faults(receipt, request, stream.list_assigned_jobs()):
+            groups["others, router killed"].append(row)
+        elif not is_own and not kinds:
             groups["others, unaffected"].append(row)
         elif not is_own and "worker_drop" in kinds:
             groups["others, worker dropped"].append(row)

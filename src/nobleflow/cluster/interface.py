@@ -12,6 +12,7 @@ from nobleflow.protocol.versions import SUPPORTED_VERSIONS, VersionRange
 
 if TYPE_CHECKING:
     from nobleflow.cluster.load_balancing import LoadBalancer
+    from nobleflow.cluster.slowness import SlownessMonitor
 
 
 class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
@@ -32,6 +33,9 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     mean_reader_count: float = 0.0
     has_slow_disk: bool = False
     """It may still have `accepts_segments`, if most disks are slow."""
+    late_score: float = 0.0
+    is_slow: bool = False
+    """Its `late_score` is far above the others'. It gets no workers, jobs or segments that another can take."""
 
 
 class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):
@@ -71,6 +75,7 @@ class Peer(Protocol):
 class MembershipView(Protocol):
     congestion: CongestionMonitor
     balancer: "LoadBalancer"
+    slowness: "SlownessMonitor"
 
     def list_peers(self) -> Sequence[Peer]:
         """Return every other known process, those of this router and the dead ones included.
@@ -87,6 +92,9 @@ class MembershipView(Protocol):
 
     def list_serving_peers(self, model: str | None = None) -> Sequence[Peer]:
         """Return the live processes that accept workers, of `model` if given: the same object until they change."""
+
+    def list_preferred_peers(self, model: str | None = None) -> Sequence[Peer]:
+        """Like `list_serving_peers`, but without the slow ones unless all are."""
 
     def list_peers_with_slots(self, model: str) -> Sequence[Peer]:
         """Return every other live process that advertises a free or preemptible slot of `model`."""

@@ -22,6 +22,11 @@ class Takeover(RelayMessage, tag="c_takeover"):
     """For how long the sender expects to be saturated by the segment's streams."""
 
 
+def has_lease_expired(outbox: Outbox, peer_id: ProcessId | None, silent_seconds: float) -> bool:
+    is_late = silent_seconds > LEASE_TIMEOUT_SECONDS
+    return is_late and silent_seconds > LEASE_TIMEOUT_SECONDS * outbox.get_timeout_factor([peer_id])
+
+
 class SourceLease:
     """The holder renews with its source, or searches while it has none. Only a source answers.
 
@@ -81,7 +86,7 @@ class SourceLease:
         """Also starts a search if the source has been silent for LEASE_TIMEOUT_SECONDS."""
         if self.is_local:
             return False
-        if self.source_id is not None and now - self.confirmed_at > LEASE_TIMEOUT_SECONDS * outbox.timeout_factor:
+        if self.source_id is not None and has_lease_expired(outbox, self.source_id, now - self.confirmed_at):
             outbox.leader_hints.remove_process(self.source_id)
             self.start_search(now)
         return now >= self.next_send_at

@@ -14,10 +14,10 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct
 
-from nobleflow.cluster.lease import SourceLease
+from nobleflow.cluster.lease import SourceLease, has_lease_expired
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
-from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, RENEWAL_INTERVAL_SECONDS
+from nobleflow.protocol.timeouts import RENEWAL_INTERVAL_SECONDS
 
 SEARCHES_PER_CHECK = 2
 """Further searches are repeated less often. A member announces its takeover to every process that has asked it."""
@@ -109,10 +109,10 @@ class LeaseTable(Generic[Holder]):
     def check_timeouts(self, now: float) -> list[Holder]:
         """Renew the groups, and return the holders whose renewal is due. Those of a silent source begin to search."""
         self._search_count = 0
-        expired_before = now - LEASE_TIMEOUT_SECONDS * self._outbox.timeout_factor
-        for group in [group for group in self._groups.values() if group.confirmed_at < expired_before]:
-            for lease, _ in list(group.members.values()):
-                self._leave_group(lease)
+        for source_id, group in list(self._groups.items()):
+            if has_lease_expired(self._outbox, source_id, now - group.confirmed_at):
+                for lease, _ in list(group.members.values()):
+                    self._leave_group(lease)
         if now >= self._next_group_renewal_at:
             self._next_group_renewal_at = now + RENEWAL_INTERVAL_SECONDS
             for source_id, group in self._groups.items():

@@ -108,14 +108,19 @@ class LoadBalancer:
 
         threshold = self._compute_threshold(router_ratio)
         weights = {index: threshold - _MARGIN - ratio for index, ratio in sibling_ratios.items()}
-        self.client_connections.set_targets(client_factor * _compute_shed_share(self.busy_ratio, threshold), weights)
+        sibling_share = client_factor * _compute_shed_share(self.busy_ratio, threshold)
+        if sheds_all := self._membership.slowness.can_shed_load:
+            sibling_share, weights = 1.0, dict.fromkeys(sibling_ratios, 1.0)
+        self.client_connections.set_targets(sibling_share, weights)
         self.closed_connections.set_targets(self.client_connections.share, {True: 1.0})
 
         self._samples_until_review -= 1
-        if router_ratio > self.min_busy_ratio and self._samples_until_review <= 0:
+        if (sheds_all or router_ratio > self.min_busy_ratio) and self._samples_until_review <= 0:
             self._samples_until_review = _SAMPLES_PER_CLUSTER_REVIEW
             self._review_cluster(router_ratio)
         self.router_shed_share = client_factor * _compute_shed_share(router_ratio, self._router_threshold)
+        if sheds_all and not sibling_ratios:
+            self.router_shed_share = 1.0
         self.redirects.set_targets(self.router_shed_share, self._router_weights)
 
         shed_share = 1 - (1 - self.client_connections.share) * (1 - self.router_shed_share)
@@ -141,6 +146,8 @@ class LoadBalancer:
             busy_ratio=self.busy_ratio,
             mean_shed_share=self.mean_shed_share,
             mean_reader_count=self.mean_reader_count,
+            late_score=self._membership.slowness.late_score,
+            is_slow=self._membership.slowness.is_slow,
         )
 
     def _compute_threshold(self, mean_ratio: float) -> float:
@@ -153,14 +160,14 @@ class LoadBalancer:
         return {
             peer.info.process_id % MAX_PROCESSES_PER_ROUTER: peer.load.busy_ratio
             for peer in self._siblings
-            if peer.is_alive and peer.load.is_serving and peer.load.busy_ratio
+            if peer.is_alive and peer.load.is_serving and peer.load.busy_ratio and not peer.load.is_slow
         }
 
     def _review_cluster(self, router_ratio: float) -> None:
         """It reads the load of every process, so only a busy router does it."""
         loads_by_url: defaultdict[str, list[ProcessLoad]] = defaultdict(list)
         ratios = [router_ratio] * (1 + len(self._siblings))
-        for peer in self._membership.list_serving_peers():
+        for peer in self._membership.list_preferred_peers():
             if peer.info.router_id != self._info.router_id and peer.load.busy_ratio:
                 loads_by_url[peer.info.client_url].append(peer.load)
                 ratios.append(peer.load.busy_ratio)

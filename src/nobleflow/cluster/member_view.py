@@ -69,6 +69,8 @@ class MemberView:
         self._router_ids = {_get_router_hash(info): info.router_id}
         self._topology: Topology[Member] | None = None
         self._serving_peers: dict[str | None, tuple[list[ProcessId], list[Member]]] = {}
+        self._preferred_peers: dict[str | None, list[Member]] = {}
+        self._slow_ids: set[ProcessId] = set()
         self._neighbors: list[Member] = []
 
     def list_peers(self) -> Sequence[Member]:
@@ -84,6 +86,15 @@ class MemberView:
         if cached is None or cached[0] != process_ids:
             cached = self._serving_peers[model] = process_ids, [self._members[key] for key in process_ids]
         return cached[1]
+
+    def list_preferred_peers(self, model: str | None = None) -> Sequence[Member]:
+        peers = self.list_serving_peers(model)
+        if not self._slow_ids:
+            return peers
+        preferred_peers = [peer for peer in peers if peer.info.process_id not in self._slow_ids]
+        if preferred_peers != self._preferred_peers.get(model):
+            self._preferred_peers[model] = preferred_peers
+        return self._preferred_peers.get(model) or peers
 
     def list_peers_with_slots(self, model: str) -> Sequence[Member]:
         return [self._members[process_id] for process_id in self._table.list_ids_with_slots(model)]

@@ -23,6 +23,7 @@ from nobleflow.cluster.messages import (
     MemberRecords,
     MembershipMessage,
 )
+from nobleflow.cluster.slowness import SlownessMonitor
 from nobleflow.cluster.topology import Topology
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.identifiers import ProcessId, count_routers
@@ -95,6 +96,7 @@ class Membership(MemberView):
         """By router id. They may be on the other side of a long partition."""
         self.congestion = CongestionMonitor(info.process_id)
         self.balancer = LoadBalancer(info, self, random)
+        self.slowness = SlownessMonitor(info, self)
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
 
@@ -165,10 +167,11 @@ class Membership(MemberView):
     def check_timeouts(self) -> None:
         now = self._clock.monotonic()
         timeout_seconds = self.congestion.timeout_factor * FAILURE_TIMEOUT_SECONDS
-        self._set_alive(self._table.list_silent_ids(since=now - timeout_seconds), False)
+        silent_ids = self._table.list_silent_ids(since=now - timeout_seconds)
+        self._set_alive([key for key in silent_ids if self._has_timed_out(key, now)], False)
         if now >= self._next_probe_time:
             self._next_probe_time = now + PROBE_INTERVAL_SECONDS
-            self.congestion.outage_detector.stream_count = self._own_load.stream_count
+            self._review_loads(now)
             self._check_members(now)
             self._probe_addresses()
             self._probe_forgotten_address()
@@ -180,6 +183,18 @@ class Membership(MemberView):
             gossip = Gossip(self._build_heartbeats(), self._announcements.take_round(), self._get_digest())
             self._host.send_membership_message(self._select_target(topology, now), gossip)
             self._query_late_heartbeats(now - QUERY_TIMEOUT_SHARE * timeout_seconds)
+
+    def _review_loads(self, now: float) -> None:
+        congestion, load = self.congestion, self._own_load
+        congestion.outage_detector.stream_count = load.stream_count
+        congestion.slow_ids = self._slow_ids = set(self._table.list_slow_ids())
+        is_disk_tolerated = load.has_slow_disk and load.accepts_segments
+        congestion.expects_slow_commits = is_disk_tolerated or self._table.has_tolerated_slow_disk()
+        self.slowness.review_scores(load.stream_count, now)
+
+    def _has_timed_out(self, process_id: ProcessId, now: float) -> bool:
+        timeout_seconds = self.congestion.get_timeout_factor([process_id]) * FAILURE_TIMEOUT_SECONDS
+        return self._table.get_heartbeat_time(process_id) < now - timeout_seconds
 
     def _query_late_heartbeats(self, since: float) -> None:
         is_late = any(self._members[key].is_alive for key in self._table.list_silent_ids(since))

@@ -29,14 +29,22 @@ class Outbox:
         self.find_segment_members = find_members
         self.leader_hints = LeaderHints()
         self._congestion = congestion
+        self.get_timeout_factor = congestion.get_timeout_factor
         self.record_arrival = congestion.record_arrival
         self.has_recent_timer_lag = congestion.has_recent_timer_lag
         self._batches: dict[ProcessId, list[Struct]] = {}
 
     @property
     def timeout_factor(self) -> float:
-        """Multiplies every wait for a peer's answer, and the time until a message is repeated."""
+        """Multiplies every wait for a peer's answer, and the time until a message is repeated.
+
+        A wait for known peers uses `get_timeout_factor`, which also follows their own late frames.
+        """
         return self._congestion.timeout_factor
+
+    @property
+    def expects_slow_commits(self) -> bool:
+        return self._congestion.expects_slow_commits
 
     @property
     def has_messages(self) -> bool:

@@ -135,7 +135,8 @@ class Reachability:
     def _has_cut_link(self, process_id: ProcessId) -> bool:
         """Each failed redial marks the peer dead until its next heartbeat, so only a reply ends a known cut."""
         peer = self._membership.get_peer(process_id)
-        deadline = self._unanswered_since[process_id] + PROBE_TIMEOUT_SECONDS * self._outbox.timeout_factor
+        timeout_seconds = PROBE_TIMEOUT_SECONDS * self._outbox.get_timeout_factor([process_id])
+        deadline = self._unanswered_since[process_id] + timeout_seconds
         is_known_cut = process_id in self.cut_link_ids
         return peer is not None and (peer.is_alive or is_known_cut) and peer.heartbeat_time > deadline
 
@@ -151,7 +152,7 @@ class Reachability:
         """One missed probe suffices for a process that has been silent before."""
         timeout_seconds = PROBE_INTERVAL_SECONDS if is_suspect else PROBE_TIMEOUT_SECONDS
         silence_seconds = self._read_at - self._unanswered_since.get(process_id, inf)
-        return silence_seconds > timeout_seconds * self._outbox.timeout_factor
+        return silence_seconds > timeout_seconds * self._outbox.get_timeout_factor([process_id])
 
     def _probe_members(self, member_ids: Sequence[ProcessId]) -> list[ProcessId]:
         """Keep probing them, and return those that are known not to reply."""

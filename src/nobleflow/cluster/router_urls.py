@@ -37,7 +37,7 @@ class RouterUrls:
 
     def refresh_urls(self) -> bool:
         """Return whether the set of routers has changed."""
-        peers, own_url = self._membership.list_serving_peers(self._model), self._info.worker_url
+        peers, own_url = self._membership.list_preferred_peers(self._model), self._info.worker_url
         if peers is self._peers:
             return False
         process_counts = Counter(peer.info.worker_url for peer in peers if peer.info.worker_url != own_url)

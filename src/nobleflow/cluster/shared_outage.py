@@ -5,7 +5,7 @@ also gets those that the other routers have sent away. Sending them on would onl
 """
 
 from collections import deque
-from math import inf
+from math import exp, inf
 
 from nobleflow.protocol.identifiers import ProcessId, is_same_router
 
@@ -17,6 +17,10 @@ _ARRIVAL_WINDOW_SECONDS = 1.0
 _MIN_ARRIVAL_COUNT = 4
 _USUAL_ARRIVALS_PER_STREAM = 0.005
 """Within the window. Clients also resume without any fault."""
+_USUAL_RATE_SECONDS = 3.0
+"""The usual rate of arrivals is an exponential average over this time."""
+_USUAL_RATE_FACTOR = 2.5
+"""Covers its noise. In an outage, the clients of all open streams arrive within a second or two."""
 _MEMORY_SECONDS = 10.0
 """Once the routers keep their clients, none arrives. An outage that lasts longer is confirmed by the next wave."""
 
@@ -31,6 +35,8 @@ class SharedOutageDetector:
         """When the last frame of a steady link arrived."""
         self._arrival_times: deque[float] = deque()
         self._detected_at = -inf
+        self._usual_rate = self._usual_rate_updated_at = 0.0
+        """Arrivals per second, until the isolation. A page may read a stream that a server has opened elsewhere."""
 
     def record_frame(self, sender_id: ProcessId, now: float, *, is_late: bool = False) -> None:
         if is_same_router(sender_id, self._local_id):
@@ -47,13 +53,22 @@ class SharedOutageDetector:
 
         Behind a load balancer, some of this router's own clients return, and they prove nothing.
         """
-        if not self._is_isolated(now) or is_same_router(opener_id, self._local_id):
+        if is_same_router(opener_id, self._local_id):
+            return
+        if not self._is_isolated(now):
+            self._usual_rate = self._compute_usual_rate(now) + 1 / _USUAL_RATE_SECONDS
+            self._usual_rate_updated_at = now
             return
         self._arrival_times.append(now)
         while self._arrival_times[0] < now - _ARRIVAL_WINDOW_SECONDS:
             self._arrival_times.popleft()
-        if len(self._arrival_times) >= _MIN_ARRIVAL_COUNT + _USUAL_ARRIVALS_PER_STREAM * self.stream_count:
+        usual_count = _USUAL_ARRIVALS_PER_STREAM * self.stream_count
+        usual_count += _USUAL_RATE_FACTOR * _ARRIVAL_WINDOW_SECONDS * self._compute_usual_rate(self._steady_at)
+        if len(self._arrival_times) >= _MIN_ARRIVAL_COUNT + usual_count:
             self._detected_at = now
+
+    def _compute_usual_rate(self, time: float) -> float:
+        return self._usual_rate * exp(min(self._usual_rate_updated_at - time, 0) / _USUAL_RATE_SECONDS)
 
     def is_outage_shared(self, now: float) -> bool:
         return now < self._detected_at + _MEMORY_SECONDS and self._is_isolated(now)

@@ -71,7 +71,7 @@ class Process:
     """Implements Peer, MembershipView, Outbox and HoldListener."""
 
     is_alive = True
-    congestion = SimpleNamespace(unreliable_ids=set())
+    congestion = SimpleNamespace(unreliable_ids=set(), slow_ids=set())
 
     def __init__(self, fleet, process_id, worker_count):
         self._fleet = fleet

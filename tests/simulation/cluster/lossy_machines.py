@@ -12,15 +12,16 @@ MAX_RETRANSMISSION_COUNT = 4
 class LossyMachine:
     """TCP repeats a lost frame after a delay that doubles, and later frames wait behind it."""
 
-    def __init__(self, cluster, router, workers):
-        self._cluster, self._router = cluster, router
+    def __init__(self, cluster, router, workers, loss_probability=None):
+        self._cluster, self._router, self._loss_probability = cluster, router, loss_probability or LOSS_PROBABILITY
+        self.is_losing = True
         self._arrival_times = defaultdict(float)
         self._send_frame, cluster.network.send = cluster.network.send, self._send_peer_frame
         for worker in cluster.workers:
             worker.draw_loss_delay = self._build_worker_delay(is_local=worker in workers)
 
     def _draw_delay(self):
-        delay_seconds, probability = 0.0, LOSS_PROBABILITY
+        delay_seconds, probability = 0.0, self._loss_probability * self.is_losing
         for _ in range(MAX_RETRANSMISSION_COUNT):
             if self._cluster.random.random() >= probability:
                 break

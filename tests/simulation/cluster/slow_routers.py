@@ -2,7 +2,29 @@
 
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import Machine
+from tests.simulation.cluster.lossy_machines import LossyMachine
 from tests.simulation.cluster.routers import RouterProcess
+
+LASTING_FAULTS = ("none", "half-speed", "stutter", "loss")
+"""Those of `benchmarks.slow_router`."""
+_PAUSE_AND_RUN_SECONDS = {"half-speed": ((0.1, 0.25), (0.0, 0.01)), "stutter": ((0.05, 0.35), (0.1, 0.9))}
+
+
+def start_lasting_fault(cluster, router, fault, duration_seconds):
+    """At half speed, a saturated event loop is modeled by its long iterations, which less load does not shorten."""
+    events, random, end_time = cluster.events, cluster.random, cluster.events.now + duration_seconds
+
+    def pause_router():
+        if events.now < end_time:
+            pause_seconds, run_seconds = (random.uniform(*bounds) for bounds in _PAUSE_AND_RUN_SECONDS[fault])
+            router.pause()
+            events.schedule(pause_seconds, router.resume)
+            events.schedule(pause_seconds + run_seconds, pause_router)
+
+    if fault == "loss":
+        events.schedule(duration_seconds, setattr, LossyMachine(cluster, router, (), 0.08), "is_losing", False)
+    elif fault != "none":
+        pause_router()
 
 
 class SlowMachine(Machine):

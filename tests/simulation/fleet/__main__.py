@@ -8,6 +8,7 @@ from functools import partial
 
 import numpy as np
 
+from tests.simulation.cluster.slow_routers import LASTING_FAULTS
 from tests.simulation.fleet.run import run_seed
 
 TARGET_STALL_SECONDS = 0.9
@@ -57,6 +58,7 @@ def main():
     parser.add_argument("--routers", type=int, default=4)
     parser.add_argument("--duration", type=float)
     parser.add_argument("--lossy-machine", action="store_true", help="the first router's and its workers' link")
+    parser.add_argument("--router-fault", choices=LASTING_FAULTS, help="of the first router, after the warm-up")
     parser.add_argument("--processes", type=int, help="default: one for each seed")
     parser.add_argument(
         "--set", action="append", default=[], metavar="NAME=JSON", help="a setting, or MODULE.CONSTANT of scheduling"

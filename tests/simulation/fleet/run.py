@@ -22,6 +22,7 @@ from nobleflow.protocol.timeouts import START_TIMEOUT_SECONDS
 from nobleflow.router.core.config import CoreConfig
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.lossy_machines import LossyMachine
+from tests.simulation.cluster.slow_routers import start_lasting_fault
 from tests.simulation.fleet.scenarios import build_scenario
 
 ONSET_SECONDS = 10
@@ -119,7 +120,7 @@ class FleetClient:
 
 
 class FleetRun:
-    def __init__(self, workload, config, *, scale, router_count, has_lossy_machine=False):
+    def __init__(self, workload, config, *, scale, router_count, has_lossy_machine=False, router_fault=None):
         self.workload, self._lossy_router = workload, None
         cluster = self.cluster = SimulatedCluster(seed=workload.seed, router_count=router_count, config=config)
         cluster.ledger.apply_operation = lambda operation: apply_operation(cluster.ledger.state, operation)
@@ -140,6 +141,9 @@ class FleetRun:
         self.unreliable_workers = {w for w, plan in zip(workers, schedule.workers, strict=True) if _has_outages(plan)}
         if has_lossy_machine:
             cluster.events.schedule(workload.warmup_s - ONSET_SECONDS, self._start_packet_loss, workers, schedule)
+        if router_fault:
+            router = self._lossy_router = cluster.routers[0]
+            cluster.events.schedule(workload.warmup_s, start_lasting_fault, cluster, router, router_fault, 3600)
 
     def _start_packet_loss(self, workers, schedule):
         """Half of the first router's workers leave it, as they do when it sheds load."""
@@ -287,5 +291,5 @@ def run_seed(options, seed):
         else:
             settings[name] = json.loads(value)
     workload = replace(workload, seed=seed, duration_s=options.duration or workload.duration_s)
-    sizes = {"scale": options.scale, "router_count": options.routers}
+    sizes = {"scale": options.scale, "router_count": options.routers, "router_fault": options.router_fault}
     return FleetRun(workload, CoreConfig(**settings), **sizes, has_lossy_machine=options.lossy_machine).run_workload()

@@ -25,7 +25,7 @@ class View:
         ]
         return self.urls.refresh_urls()
 
-    def list_serving_peers(self, model):
+    def list_preferred_peers(self, model):
         return self._peers
 
 
@@ -66,7 +66,7 @@ def test_every_worker_learns_of_each_change_in_a_small_cluster_and_keeps_its_spa
 def test_spare_is_in_another_zone_unless_there_is_none():
     def list_spare_urls(router_indexes):
         peers = [SimpleNamespace(info=build_info(index, 0, f"zone-{index % 2}")) for index in router_indexes]
-        urls = RouterUrls(peers[0].info, SimpleNamespace(list_serving_peers=lambda _: peers), "model", Random(0))
+        urls = RouterUrls(peers[0].info, SimpleNamespace(list_preferred_peers=lambda _: peers), "model", Random(0))
         urls.refresh_urls()
         return {urls.select_urls(None).spare_url for _ in range(100)}
 

@@ -75,3 +75,17 @@ def test_restart_of_all_routers_is_no_congestion():
     process.receive_clients(100)
 
     assert process.monitor.timeout_factor == 1
+
+
+@pytest.mark.parametrize(("count_per_step", "expected_factor"), [(2, 1), (20, MAX_TIMEOUT_FACTOR)])
+def test_only_arrivals_beyond_the_usual_rate_show_an_outage(count_per_step, expected_factor):
+    process = Process()
+    for _ in range(100):
+        process.run(0.1, [PEER_ID, OTHER_PEER_ID])
+        process.receive_clients(2)
+
+    for _ in range(20):
+        process.run(0.1, [])
+        process.receive_clients(count_per_step)
+
+    assert process.monitor.timeout_factor == expected_factor

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from nobleflow.cluster.interface import ProcessInfo
+from nobleflow.cluster.interface import ProcessInfo, ProcessLoad
 from nobleflow.cluster.topology import build_topology
 from nobleflow.protocol.identifiers import build_process_id
 from nobleflow.streams.segments.followers import select_followers
@@ -16,6 +16,7 @@ def build_peers(process_counts, zones="a"):
             info=ProcessInfo(
                 build_process_id(f"r{router}", index), f"r{router}", 1, zones[router % len(zones)], "", "", ""
             ),
+            load=ProcessLoad(),
             is_alive=True,
             is_retired=False,
             heartbeat_time=0.0,
@@ -101,3 +102,12 @@ def test_dead_router_is_the_third_member_but_never_the_second():
     assert select_pair(own, peers) == (third, second)
     third.is_alive = False
     assert select_pair(own, peers) is None
+
+
+def test_slow_process_follows_only_if_no_other_can():
+    for router_count, expected_count in ((4, 0), (3, 2)):
+        slow_peer, *peers = all_peers = build_peers([1] * router_count)
+        slow_peer.load = ProcessLoad(is_slow=True)
+        pairs = [select_pair(peer, all_peers) for peer in peers]
+        assert sum(first is slow_peer for first, _ in pairs) == 0
+        assert sum(second is slow_peer for _, second in pairs) == expected_count

@@ -1,6 +1,6 @@
 """What all replicas of one process share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -35,14 +35,15 @@ class Context:
     commit_durations: CommitDurations
     send_message: Callable[[ProcessId, JournalMessage], None]
     request_flush: Callable[[], None]
-    get_timeout_factor: Callable[[], float]
-    """It multiplies every wait for a peer, while their messages are late."""
+    get_timeout_factor: Callable[[Iterable[ProcessId]], float]
+    """It multiplies a wait for these peers, while their messages or those of several routers are late."""
+    expects_slow_commits: Callable[[], bool]
     get_busy_ratio: Callable[[], float]
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = field(default_factory=dict)
     """The holders that a segment's id does not name. The catalog stores this."""
 
-    def get_election_timeout(self) -> float:
-        return self.config.election_timeout_seconds * self.get_timeout_factor()
+    def get_election_timeout(self, peer_ids: Iterable[ProcessId] = ()) -> float:
+        return self.config.election_timeout_seconds * self.get_timeout_factor(peer_ids)
 
     def list_other_holders(self, segment_id: SegmentId) -> list[ProcessId]:
         """Return the other processes that are or were members, or were given a copy after the close."""

@@ -48,7 +48,8 @@ class Election:
             # This member's messages are still waiting for its disk, so the silence is its own.
             self._start_timer(self._timeout_seconds)
         if self._clock.now - self.earliest_timeout_time < self._timer_seconds * (
-            replica.context.get_timeout_factor() - 1
+            replica.context.get_timeout_factor(replica.peer_ids if replica.leader_id is None else [replica.leader_id])
+            - 1
         ):
             return
         if replica.leader_id is not None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import TYPE_CHECKING
 
+from nobleflow.journal.consensus.health import HUNG_WRITE_SECONDS
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT, VoterConfiguration, encode_configuration
 from nobleflow.journal.interface import Member
 from nobleflow.journal.messages import (
@@ -28,6 +29,8 @@ CATCH_UP_WINDOW_BYTES = 1 << 20
 """Committed entries are sent only while fewer bytes are unacknowledged by that peer, in this and newer segments."""
 COMMIT_TIMEOUT_SECONDS = 3.0
 """A leader whose entries wait this long, for any reason, stops serving until it commits again."""
+SLOW_COMMIT_TIMEOUT_SECONDS = 3 * HUNG_WRITE_SECONDS
+"""While slow disks are tolerated. An entry may wait for the previous write, a new file's sync and its own."""
 UNHEALTHY_LEADER_SECONDS = 3.0
 """A leader whose disk has been unhealthy this long hands the segment on. One slow write is not worth a takeover."""
 CUT_LINK_SECONDS = 2.0
@@ -198,7 +201,10 @@ class Leadership:
         return self._context.clock.now - select_time(progress.quorum_time for progress in self._followers.values())
 
     def is_stalled(self) -> bool:
-        deadline = self._commit_time + max(COMMIT_TIMEOUT_SECONDS, 2 * self._context.get_election_timeout())
+        timeout_seconds = (
+            SLOW_COMMIT_TIMEOUT_SECONDS if self._context.expects_slow_commits() else COMMIT_TIMEOUT_SECONDS
+        )
+        deadline = self._commit_time + max(timeout_seconds, 2 * self._context.get_election_timeout(self._followers))
         return self._replica.commit_index < self._log.last_index and self._context.clock.now >= deadline
 
     def is_quiet(self) -> bool:
@@ -287,7 +293,7 @@ class Leadership:
                 self._send_append(peer_id, progress, [])
 
     def check_followers(self) -> None:
-        now, timeout_seconds = self._context.clock.now, self._context.get_election_timeout()
+        now, timeout_seconds = self._context.clock.now, self._context.get_election_timeout(self._followers)
         for peer_id, progress in self._followers.items():
             if now - progress.reply_time >= timeout_seconds:
                 self.suspect_follower(peer_id)

@@ -47,7 +47,7 @@ class SegmentLocator:
     def find_members(self, segment_id: SegmentId) -> tuple[ProcessId, ...]:
         """Return the best guess, and improve it for the next call."""
         location, now = self._use_location(segment_id), self._context.clock.now
-        if now - location.query_time >= QUERY_INTERVAL_SECONDS * self._context.get_timeout_factor():
+        if now - location.query_time >= QUERY_INTERVAL_SECONDS * self._context.get_timeout_factor(()):
             self._send_queries(segment_id, location.process_ids)
             if not location.is_answered:
                 self.advance_sweep(segment_id)

@@ -97,10 +97,11 @@ class Drain:
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
             is_urgent = not self._can_peer_open_segment() or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
-            draining_ids = self._list_draining_peers()  # They would transfer the leadership back.
+            excluded_ids = self._list_draining_peers()  # They would transfer the leadership back.
+            excluded_ids.update(() if is_urgent else self._membership.congestion.slow_ids)
             for segment in self._table.list_led_segments():
                 if is_urgent or len(segment.streams) <= _MAX_TRANSFERRED_STREAMS:
-                    self._table.journal.transfer_leadership(segment.segment_id, draining_ids)
+                    self._table.journal.transfer_leadership(segment.segment_id, excluded_ids)
         if elapsed_seconds > _MOVE_AFTER_SECONDS:
             self._registry.move_workers(max(_MOVES_PER_TICK, ceil(move_share * self._early_worker_count)), now)
             self._move_readers(max(_MOVES_PER_TICK, ceil(move_share * len(self._early_readers))), now)

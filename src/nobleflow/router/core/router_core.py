@@ -52,6 +52,7 @@ from nobleflow.router.core.pacing import FramePacer
 from nobleflow.router.core.pass_budget import PassBudget
 from nobleflow.router.core.stream_checks import STREAM_CHECK_SECONDS, StreamChecks
 from nobleflow.router.core.ticks import RELAY_PERIOD_TICKS, NoRuns, TickSchedule, TickTime, Timers
+from nobleflow.router.core.withdrawal import TAKEOVER_LAG_FACTOR, Withdrawal
 from nobleflow.scheduling.caches.deletions import CacheDeletions
 from nobleflow.scheduling.caches.index import CacheIndex
 from nobleflow.scheduling.handoff import HandoffContext, start_standbys
@@ -249,11 +250,14 @@ class RouterCore:
             list_alive_peers=lambda origin_ids: [
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
-            get_timeout_factor=lambda: self._congestion.timeout_factor,
-            get_busy_ratio=lambda: membership.balancer.busy_ratio,
+            get_timeout_factor=self._congestion.get_timeout_factor,
+            expects_slow_commits=lambda: self._congestion.expects_slow_commits,
+            # A slow process ranks below every other candidate of an election.
+            get_busy_ratio=lambda: membership.balancer.busy_ratio + 2 * membership.slowness.is_slow,
             list_neighbors=lambda: [peer.info.process_id for peer in membership.list_neighbors()],
         )
         self._redundancy = RedundancyController(self.journal, info, membership)
+        self._withdrawal = Withdrawal(self._table, self._registry, membership, outbox)
         self._pacer = FramePacer(membership)
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
@@ -297,7 +301,9 @@ class RouterCore:
         shares_replies = self._ticks.tick_seconds > 0 or self._is_reply_scheduled
         self._dispatch_messages(sender_id, messages)
         if messages and type(tick_time := messages[-1]) is TickTime:
-            self._congestion.record_frame(sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now)
+            self._congestion.record_frame(
+                sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now, tick_time.late_score
+            )
             self._ticks.record_frame(sender_id, tick_time, messages)
         if not shares_replies:
             self._send_messages()
@@ -367,7 +373,7 @@ class RouterCore:
         """Timers can run before pending input is read, so deadlines are compared with the time of the previous call."""
         pauses, now = self._pauses, self._clock.monotonic()
         self._congestion.check_timeouts(now)
-        pauses.record_check(now, self._congestion.timeout_factor)
+        pauses.record_check(now, self._congestion.max_timeout_factor)  # Any peer may have the slot for a search.
         read_at = pauses.read_at
         lag_seconds = pauses.check_interval_seconds - self._get_timer_interval()
         self._shedder.record_timer_lag(lag_seconds)
@@ -381,7 +387,7 @@ class RouterCore:
             self._registry.publish_conditions(now)
         self.journal.check_timeouts()
         self._reachability.check_timeouts(read_at, now)
-        self._redundancy.check_segments(now, pauses.measure_waited_seconds(now), is_draining=self._drain is not None)
+        self._redundancy.check_segments(now, pauses.convert_to_running_time(now), is_draining=self._drain is not None)
         had_quorum = self._allocator.has_quorum
         self._allocator.check_followers(now)
         if self._allocator.has_quorum != had_quorum:
@@ -511,6 +517,7 @@ class RouterCore:
             receiver_ids.update(peer.info.process_id for peer in self._membership.list_peers() if peer.is_alive)
             self._membership.balancer.divert_clients(busy_seconds)
             self._ticks.expedite_steps(FAILOVER_SECONDS)
+            self._congestion.excuse_timer_lag(self._clock.monotonic() + TAKEOVER_LAG_FACTOR * busy_seconds)
         for process_id in sorted(receiver_ids):
             self._outbox.send(process_id, Takeover(segment.segment_id, busy_seconds))
         self._host.call_later(0, self._continue_takeover)
@@ -613,6 +620,8 @@ class RouterCore:
         self._sessions.cache_deletions.check_timeouts(now)
         if self._drain is None:
             start_standbys(self._handoffs, self._list_standbys, now)
+            if self._membership.slowness.is_slow:
+                self._withdrawal.advance(now)
         self._publish_load()
         if now >= self._next_rebalance_at:
             self._next_rebalance_at = now + REBALANCE_INTERVAL_SECONDS
@@ -743,5 +752,6 @@ class RouterCore:
         batches = self._forwarder.route_batches(self._outbox.take_batches())
         batches = self._pacer.select_due_batches(batches, self._clock.monotonic())
         for process_id, messages in batches.items():
-            messages.append(TickTime(self._info.boot_id, self._ticks.get_tick_time(), self._ticks.tick_seconds))
+            tick_time, late_score = self._ticks.get_tick_time(), self._congestion.get_late_score(process_id)
+            messages.append(TickTime(self._info.boot_id, tick_time, self._ticks.tick_seconds, late_score))
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

@@ -46,6 +46,8 @@ class TickTime(RelayMessage, tag="t"):
     seconds: float
     tick_seconds: float
     """The sender's. Ticks of different lengths do not coincide, so a receiver waits only if its own is equal."""
+    late_score: float = 0.0
+    """How often the receiver's frames have lately reached the sender late."""
 
 
 class Timers(Protocol):

@@ -27,10 +27,12 @@ class RetiringMembership:
         self.list_peers_with_slots = membership.list_peers_with_slots
         self.sum_peer_loads = membership.sum_peer_loads
         self.list_serving_peers = membership.list_serving_peers
+        self.list_preferred_peers = membership.list_preferred_peers
         self.announce_to_peers = membership.announce_to_peers
         self.subscribe_to_topic = membership.subscribe_to_topic
         self.congestion = membership.congestion
         self.balancer = membership.balancer
+        self.slowness = membership.slowness
         self.get_peer = membership.get_peer
         self._membership = membership
 

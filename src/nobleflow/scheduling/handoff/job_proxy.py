@@ -332,7 +332,7 @@ class JobProxy:
         running_time = self._pauses.convert_to_running_time(now)
         arrival_time = running_time + transfer_seconds
         self._accept_deadline = arrival_time + _ACCEPT_SECONDS
-        timeout_seconds = _DEADLINE_MARGIN_SECONDS * self._outbox.timeout_factor
+        timeout_seconds = _DEADLINE_MARGIN_SECONDS * self._outbox.get_timeout_factor([self.registry_id])
         self._deadline = arrival_time + timeout_seconds
         if follows_failure and timeout_seconds < LATE_ACCEPTANCE_SECONDS:
             self._report_timeout_at, self._deadline = self._deadline, arrival_time + LATE_ACCEPTANCE_SECONDS

@@ -11,12 +11,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from nobleflow.cluster.lease import has_lease_expired
 from nobleflow.dataplane.prefills import MIN_PREFILL_TOKENS_PER_SECOND
 from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import (
-    LEASE_TIMEOUT_SECONDS,
     RENEWAL_INTERVAL_SECONDS,
     REPLACEMENT_TIMEOUT_SECONDS,
     UNDELAYED_SEARCH_SECONDS,
@@ -355,10 +355,12 @@ class Handoff:
 
     def expire_leases(self, read_at: float, now: float) -> None:
         """Call it at least every 0.25 s while the stream gets no tokens."""
-        local_id = self._context.outbox.local_id
-        max_seconds = LEASE_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
+        outbox = self._context.outbox
         self._detach_jobs(
-            lambda job: job.registry_id not in (local_id, None) and job.measure_silent_seconds(read_at) > max_seconds,
+            lambda job: (
+                job.registry_id not in (outbox.local_id, None)
+                and has_lease_expired(outbox, job.registry_id, job.measure_silent_seconds(read_at))
+            ),
             now,
         )
 

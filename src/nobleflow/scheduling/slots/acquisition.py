@@ -147,7 +147,8 @@ class SlotAcquirer:
 
     def _find_holder_registry(self, request: RequestSlot) -> ProcessId | None:
         holder = self._directory.cache_index.find_holder(request)
-        return holder.registry_id if holder and holder.registry_id != self._outbox.local_id else None
+        is_remote = holder is not None and holder.registry_id != self._outbox.local_id
+        return holder.registry_id if holder and is_remote and self._directory.is_reliable(holder.registry_id) else None
 
     def receive_offer(self, sender_id: ProcessId, offer: OfferSlot, now: float) -> bool:
         """Return False if the offer holds a slot that no acquisition needs."""

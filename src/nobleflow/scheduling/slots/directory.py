@@ -47,12 +47,18 @@ class PoolDirectory:
         return loads
 
     def get_neighbor_loads(self, pool_key: str) -> dict[ProcessId, PoolLoad]:
-        """Leave out the neighbors whose frames are often late, because they would relay a job's tokens as late."""
+        """Leave out the neighbors that are slow or whose frames are often late: they would relay tokens as late."""
         return read_loads(self.select_reliable_peers(self._membership.list_neighbors()), pool_key)
 
     def select_reliable_peers(self, peers: Sequence[Peer]) -> Sequence[Peer]:
-        unreliable_ids = self._membership.congestion.unreliable_ids
-        return [peer for peer in peers if peer.info.process_id not in unreliable_ids] if unreliable_ids else peers
+        congestion = self._membership.congestion
+        if not (congestion.unreliable_ids or congestion.slow_ids):
+            return peers
+        return [peer for peer in peers if self.is_reliable(peer.info.process_id)]
+
+    def is_reliable(self, process_id: ProcessId) -> bool:
+        congestion = self._membership.congestion
+        return process_id not in congestion.unreliable_ids and process_id not in congestion.slow_ids
 
     def list_peers_with_slots(self, pool_key: str) -> Sequence[Peer]:
         return self._membership.list_peers_with_slots(pool_key)

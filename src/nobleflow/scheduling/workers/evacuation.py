@@ -55,16 +55,18 @@ class Evacuation:
         """`job` has no leader."""
         is_partitioned = self._reachability.has_unreachable_member(job.receipt)
         timeout_seconds = _MOVE_AFTER_SEARCH_SECONDS if is_partitioned else _MOVE_AFTER_REPLAY_SECONDS
-        has_timed_out = job.lease.get_search_seconds(now) > timeout_seconds * self._context.outbox.timeout_factor
+        outbox = self._context.outbox
+        timeout_seconds *= outbox.get_timeout_factor(outbox.find_members(job.receipt))
+        has_timed_out = job.lease.get_search_seconds(now) > timeout_seconds
         if has_timed_out or (is_partitioned and self._reachability.is_cut_off(job.receipt)):
             self._move_job(job, now)
 
     def check_silent_leaders(self, read_at: float, now: float) -> None:
-        """Unless frames are still arriving late, a long silence is a partition and not congestion."""
+        """Unless frames are still arriving late, a long silence of a leader that is not slow is a partition."""
         congestion, silent_since = self._membership.congestion, read_at - _MAX_LEADER_SILENCE_SECONDS
-        if congestion.timeout_factor > 2 and congestion.delayed_at < silent_since:
+        if congestion.max_timeout_factor > 2 and congestion.delayed_at < silent_since:
             for job in self._context.leases.list_silent_holders(silent_since):
-                if job.epoch:
+                if job.epoch and job.lease.source_id not in congestion.slow_ids:
                     self._move_job(job, now)
 
     def check_quorum(
@@ -104,7 +106,8 @@ class Evacuation:
             return
         members = self._reachability.list_serving_routers(job.receipt)
         # A router without the worker's model accepts it only until its jobs have ended.
-        members.sort(key=lambda info: not self._serves_worker(info, session))
+        slow_ids = self._membership.congestion.slow_ids
+        members.sort(key=lambda info: (not self._serves_worker(info, session), info.process_id in slow_ids))
         # A worker that is still re-attaching may have left a partition to the same side, so it is sent to a member.
         is_reattaching = now - worker.connected_at <= REATTACHMENT_TIMEOUT_SECONDS
         is_spare_cut_off = self._reachability.is_on_same_side(session.advertised_urls.spare_url)

@@ -48,7 +48,7 @@ def rebalance_workers(
         arrival_count = sum(now - worker.connected_at < REBALANCE_INTERVAL_SECONDS for worker in pool.workers)
         if arrival_count >= _TOLERANCE_SHARE * len(pool.workers):
             continue  # The fleet is still connecting, so the shares mean nothing yet.
-        peers = membership.list_serving_peers(model)
+        peers = membership.list_preferred_peers(model)
         local_weight, *weights = compute_worker_weights([load, *(peer.load for peer in peers)])
         shares = [_Share(info, len(pool.workers), local_weight)]
         shares += (

@@ -61,6 +61,8 @@ from nobleflow.scheduling.workers.unserved_models import UnservedModelWorkers
 _DISCONNECT_SILENCE_SECONDS = 10.0
 _MOVE_INTERVAL_SECONDS = 1.0
 _MAX_IGNORED_MOVES = 6
+_SHED_INTERVAL_SECONDS = 5.0
+"""A worker that reaches no other router gets no offers during each attempt."""
 _ABANDON_AFTER_SEARCH_SECONDS = 900.0
 _HOLD_SEARCH_SECONDS = REATTACHMENT_TIMEOUT_SECONDS
 """An accepted stream's `PrepareJob` may be delayed or await a permit. By then its search keeps a slot free."""
@@ -228,6 +230,22 @@ class WorkerRegistry:
                 self.close_session(session, keeps_jobs=False)
             elif urls:  # Without a target, the worker would be in its longest backoff when this router returns.
                 self.move_worker(session, self._random.choice(urls), now, prefers_spare=True)
+
+    def shed_workers(self, max_count: int, now: float) -> None:
+        """Send workers to other routers, first those whose jobs other processes lead. All keep their jobs.
+
+        One that brought a job may have left a router that cannot reach the job's leader, so it stays.
+        """
+        sessions = [
+            session
+            for session in self.sessions.values()
+            if now > max(session.worker.connected_at, session.next_move_at) + _SHED_INTERVAL_SECONDS
+            and self._router_urls[session.pool].other_urls
+            and not any(job.is_restored for job in session.worker.jobs.values())
+        ]
+        sessions.sort(key=lambda session: all(job.lease.is_local for job in session.worker.jobs.values()))
+        for session in sessions[:max_count]:
+            self.move_worker(session, self._random.choice(self._router_urls[session.pool].other_urls), now)
 
     def _get_router_urls(self, session: WorkerSession) -> RouterUrls:
         """If this is the only router of the worker's model, its jobs must outlive it on any other."""

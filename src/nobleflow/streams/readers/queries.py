@@ -67,8 +67,8 @@ class QueryTable:
     ) -> None:
         """Call back with None if the stream was not deleted before this call.
 
-        The ledger is asked if `leader_id` is None, as for an ended stream, or is busy with a takeover. If the first
-        answer is late, the segment's members are asked too.
+        The ledger is asked if `leader_id` is None, as for an ended stream, or if the leader is busy with a takeover or
+        commits slowly. If the first answer is late, the segment's members are asked too.
         """
         message = Query(receipt, next(self.request_ids), wallet_id, cancels=False)
         query = self._add_query(
@@ -80,7 +80,7 @@ class QueryTable:
             self._start_lookup(query)
             return
         query.retry_at = query.started_at + HINTED_ANSWER_SECONDS
-        if self._outbox.leader_hints.is_busy(leader_id, query.started_at):
+        if self._outbox.leader_hints.is_busy(leader_id, query.started_at) or self._outbox.expects_slow_commits:
             self._start_lookup(query)
         else:
             self._outbox.send(leader_id, message)
@@ -106,6 +106,8 @@ class QueryTable:
 
     def check_timeouts(self, now: float) -> None:
         search_seconds = min(SEARCH_TIMEOUT_SECONDS * self._outbox.timeout_factor, _MAX_QUERY_SECONDS)
+        if self._outbox.expects_slow_commits:  # A leader confirms its leadership by a commit.
+            search_seconds = _MAX_QUERY_SECONDS
         for query in list(self._queries.values()):
             needs_ledger = query.awaits_lookup or query.message.deletes
             if now > query.started_at + (max(search_seconds, LEDGER_WAIT_SECONDS) if needs_ledger else search_seconds):

@@ -16,9 +16,11 @@ def select_followers(
 ) -> tuple[Peer, Peer] | None:
     """Return processes of two other routers. The first is healthy, and takes the segment over if this process fails.
 
-    Health counts most, then a zone that the segment lacks, then the order of `peers`, which is that of the ring.
+    Health counts most, then a zone that the segment lacks, then not being slow, then the order of `peers`, which is
+    that of the ring.
     """
     candidates = [peer for peer in peers if peer.info.router_id != info.router_id and not peer.info.is_retiring]
+    candidates.sort(key=lambda peer: peer.load.is_slow)
 
     def find_peer(is_usable: Callable[[Peer], bool], *zones: str) -> Peer | None:
         other_zones_first = chain((peer for peer in candidates if peer.info.zone not in zones), candidates)

@@ -33,8 +33,9 @@ class RedundancyController:
         self._info = info
         self._membership = membership
         self._reviewed_at = 0.0
+        self._running_time = inf
         self._waited_seconds = 0.0
-        """From `PauseDetector`, because neither a stall of this process nor congestion is a peer's failure."""
+        """It leaves out this process's stalls and runs slower in a congestion, because neither is a peer's failure."""
         self._health: dict[ProcessId, tuple[bool, float]] = {}
         """Whether each peer is failing, and since when that has been so."""
         self._peers: Sequence[Peer] = ()
@@ -46,10 +47,12 @@ class RedundancyController:
         self._redundant_ids: set[SegmentId] = set()
         """The closed segments that need no review until a peer's health changes."""
 
-    def check_segments(self, now: float, waited_seconds: float, *, is_draining: bool) -> None:
+    def check_segments(self, now: float, running_time: float, *, is_draining: bool) -> None:
         if now - self._reviewed_at < REVIEW_INTERVAL_SECONDS:
             return
-        previous_seconds, self._waited_seconds, self._reviewed_at = self._waited_seconds, waited_seconds, now
+        previous_seconds, self._reviewed_at = self._waited_seconds, now
+        self._waited_seconds += max(running_time - self._running_time, 0) / self._membership.congestion.timeout_factor
+        self._running_time = running_time
         self._update_health()
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
@@ -94,11 +97,13 @@ class RedundancyController:
         kept_ids = self._info.process_id, retained_voter.info.process_id
         removed_id = next((key for key in self._journal.find_members(segment_id) if key not in kept_ids), None)
         leaving_count = is_draining + retained_voter.load.is_draining
-        if not leaving_count and self._journal.has_cut_link(segment_id):
+        # A slow voter asks for votes without a cut link, and every commit waits for it until there is a third member.
+        is_urgent = leaving_count or retained_voter.load.is_slow
+        if not is_urgent and self._journal.has_cut_link(segment_id):
             self._journal.transfer_leadership(segment_id)
             return
         # With the third member down, the segment would wait for the restart of a second one.
-        if removed_id is not None and not self._has_failed(removed_id, 0 if leaving_count else REPLACE_AFTER_SECONDS):
+        if removed_id is not None and not self._has_failed(removed_id, 0 if is_urgent else REPLACE_AFTER_SECONDS):
             return
         added = self._select_holder(segment_id, [self._info, retained_voter.info], self._info.process_id)
         # If one voter leaves, the other holds its resignation and can use the third. If both do, the third is no help.
@@ -184,6 +189,7 @@ class RedundancyController:
             return not is_failing and is_stable and has_healthy_disk
 
         candidates = [peer.info for peer in list_nearest_peers(self._peers, [origin_id]) if is_candidate(peer)]
+        candidates.sort(key=lambda info: info.process_id in self._membership.congestion.slow_ids)
         return select_replacement(segment_id, holders, candidates, former_ids)
 
 
