@@ -43,6 +43,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
 | [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
+| [A slow router](slow-routers.md) | How a router with late timers or lost packets is recognized, and gives up what other routers' streams depend on |
 | [Load balancing](load-balancing.md) | Shifting clients and workers from busy routers and processes |
 | [Waiting for a slot](slot-queue.md) | A short queue in a full fleet, and a `Retry-After` that follows the backlog |
 | [Slow disks](slow-disks.md) | Taking streams while most disks are slow |

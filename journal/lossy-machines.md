@@ -33,4 +33,4 @@ We listed every slot that the slowest streams had been granted.
 - This fleet is nearly full during the storm, and the lossy machine has an eighth of it. Requests that find no other slot still get its workers, which is better than a refusal.
 - A false alarm widens a worker's margin, so most delays of 0.2 s are never counted as gaps.
 - Streams that were running when the loss began stay on their workers.
-- One late peer still raises the timeouts for all peers, for the reason in [overload](overload.md#decision).
+- One late peer still raised the timeouts for all peers, until [slow routers](slow-routers.md) were recognized.

@@ -1,6 +1,6 @@
 # routing-3: an isolated router keeps its readers and workers while new readers arrive
 
-Status: open
+Status: fixed
 
 Found by an independent test of release 0.6.0 (run by a model).
 
@@ -19,17 +19,20 @@ Runs on real processes: 4 of 4, and 4 of 4 for the worker at 50 arrivals a secon
 
 ## Cause
 
-`SharedOutageDetector.record_arrival` (`cluster/shared_outage.py`) takes four arrivals within a second as proof that the
-whole network fails, and `CongestionMonitor._check_outage` then multiplies every timeout by 10. It assumes that an
+`SharedOutageDetector.record_arrival` (`cluster/shared_outage.py`) took four arrivals within a second as proof that the
+whole network fails, and `CongestionMonitor._check_outage` then multiplied every timeout by 10. It assumed that an
 isolated router gets no readers of other routers' streams.
 
-## Proposed fix
+## Fix
 
-Count only arrivals that another router has sent away, which the error's URL or a header could mark, or only those above
-the process's measured rate of arrivals. No fix has been tried.
+The detector keeps an average of the arrivals over the last 3 s before the isolation, and needs 2.5 times that rate on
+top of its former threshold. In a shared outage the clients of all open streams arrive within a second or two, which is
+about ten times the rate of new streams. Marking the clients that a router has sent away was not tried, because clients
+of earlier releases and plain SDKs would lack the mark.
+
+The find's script now passes in both forms, and the 30 seeds of `test_overload_recovery.py` still recover. The cost is
+one `exp` for each arrival. Ordinary arrivals that begin only after the isolation are still taken for an outage.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_saturation_issues.py`:
-`test_routing_3_isolated_router_keeps_its_timeouts_while_readers_arrive_at_their_usual_rate`. It passes if no reader
-arrives after the isolation.
+`test_only_arrivals_beyond_the_usual_rate_show_an_outage`, in `tests/unit/cluster/test_shared_outage.py`.

@@ -1,6 +1,6 @@
 # routing-6: slow disks stop open streams completely
 
-Status: open
+Status: fixed
 
 Found by an independent test of release 0.6.0 (run by a model).
 
@@ -22,12 +22,16 @@ every 10 s. (2) A resume needs `QueryTable.check_deletion` (`streams/readers/que
 within `SEARCH_TIMEOUT_SECONDS` (1.3 s). It asks the ledger only if the leader is busy with a takeover. So (2) never
 succeeds, also after a plain disconnect, and `GET /v1/streams/{receipt}/assignments` fails in the same way.
 
-## Proposed fix
+## Fix
 
-Confirm leadership by a round of heartbeats, which needs no write, or ask the ledger as soon as the leader's answer is
-late. Scale the commit timeout by the measured write time. No fix has been tried.
+Gossip already says which processes have a slow disk that [is tolerated](../slow-disks.md). While one has, every process
+expects slow commits: a leader waits 9 s for one, which is three of the slowest tolerated writes, a resume asks the ledger
+about a deletion instead of the leader, and a query waits for up to 4 s. The find's script now passes in both forms.
+
+The cost, only while slow disks are tolerated, is one lookup in the ledger for each resume, and a leader that cannot commit for another reason
+releases its streams 6 s later. A query that needs the leader still fails if its commit takes over 4 s. Confirming leadership by
+heartbeats would avoid that write, but changes the protocol, and was not tried.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_saturation_issues.py`:
-`test_routing_6_stream_resumes_while_every_write_takes_1_5_seconds`. It passes with writes of 0.3 s.
+`test_stream_flows_and_resumes_while_every_write_takes_1_7_seconds`, in `tests/simulation/router/test_slow_router.py`.
