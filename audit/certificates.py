@@ -4,8 +4,13 @@ from pathlib import Path
 
 from audit.commands import run_command
 
+FAKETIME_VARIABLES = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_FORCE_MONOTONIC_FIX": "0",  # With it, a thread that waits for the GIL spins.
+}
 # The `faketime` command instead fails if a killed one with the same process id has left its semaphore.
-FAKETIME = ["env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+FAKETIME = ["env", *(f"{name}={value}" for name, value in FAKETIME_VARIABLES.items())]
 # Certificates are dated 400 days back, so that they are valid at every offset of a node's wall clock.
 REQUEST = "FAKETIME=-400d openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 3650"
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import aiohttp
 
-from audit.certificates import create_authority, issue_certificate
+from audit.certificates import FAKETIME_VARIABLES, create_authority, issue_certificate
 from audit.commands import NOBLEFLOW, CommandError, read_admin_token, run_command
 from audit.http_api import NETWORK_ERRORS
 from audit.records import MODEL_FINGERPRINT, OTHER_FINGERPRINT
@@ -33,12 +33,9 @@ AUTHORITY_FILE = STATE_DIRECTORY / "ca.pem"
 
 def build_clock_environment(offset_file: Path) -> dict[str, str]:
     """Return the variables with which a process's wall clock follows the offset in `offset_file`, within 1 s."""
-    return {
-        "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    return FAKETIME_VARIABLES | {
         "FAKETIME_TIMESTAMP_FILE": str(offset_file),
         "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",  # With it, a thread that waits for the GIL spins.
         "NO_FAKE_STAT": "1",
     }
 
