@@ -21,7 +21,7 @@ import subprocess
 import sys
 import time
 from array import array
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -101,12 +101,16 @@ class Step:
     starts_checkpoint: bool
     has_prices: bool
     load_cores: list[int] | None
+    later_rates: Sequence[float] = ()
+    """Each replaces `operations_per_second` after another `measured_seconds`."""
 
 
 @dataclass
 class StepResult:
     latencies: "array[float]"
     """Of the operations that were scheduled in the measured interval."""
+    scheduled_times: "array[float]"
+    """Of the same operations, in `time.monotonic()`."""
     completed_count: int = 0
     """Of the operations that were answered in it."""
     charged: int = 0
@@ -114,9 +118,10 @@ class StepResult:
 
 async def offer_load(step: Step) -> StepResult:
     random = Random()
-    result = StepResult(array("f"))
+    result = StepResult(array("f"), array("d"))
     window_start = step.start_time + WARM_UP_SECONDS
-    window_end = window_start + step.measured_seconds
+    rates = [step.operations_per_second, *step.later_rates]
+    window_end = window_start + step.measured_seconds * len(rates)
     due_settlements: list[tuple[float, str, str, int, int]] = []
     open_count = 0
     link_options = LinkOptions(LEDGER_SERVICE, step.secrets, create_client_context(step.ca_file))
@@ -130,6 +135,7 @@ async def offer_load(step: Step) -> StepResult:
         result.completed_count += window_start <= now < window_end
         if window_start <= scheduled_time < window_end:
             result.latencies.append(now - scheduled_time)
+            result.scheduled_times.append(scheduled_time)
 
     def handle_reserve(scheduled_time, reserve, client_index, answer) -> None:
         assert answer.status == "reserved", answer
@@ -168,9 +174,11 @@ async def offer_load(step: Step) -> StepResult:
                     reserve.price = StreamPrice(2, reserve.prompt_token_count // 10, 70)
                     reserve.user = f"user-{random.randrange(10**6)}"
                 clients[client_index].reserve(reserve, partial(handle_reserve, arrival_time, reserve, client_index))
-                arrival_time += random.expovariate(step.operations_per_second / 2)
+                rate_index = int(max(arrival_time - window_start, 0) / step.measured_seconds)
+                arrival_time += random.expovariate(rates[rate_index] / 2)
                 open_count += 1
-            while due_settlements and due_settlements[0][0] <= now:
+            # After the measured interval, the remaining streams end within a quarter of their time.
+            while due_settlements and due_settlements[0][0] <= now + 3 * max(now - window_end - 1, 0):
                 due_time, receipt, wallet_id, client_index, charge = heapq.heappop(due_settlements)
                 worker_id = f"worker-{random.randrange(WORKER_COUNT)}"
                 settle = Settle(receipt, CHARGED_TOKENS, worker_id, CHARGED_TOKENS, wallet_id, "stop")
