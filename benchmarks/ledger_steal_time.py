@@ -61,8 +61,11 @@ def steal_cpu_time(cpu: int, start_time: float, end_time: float) -> None:
 
 
 def pin_node(leader_pid: int, cpus: list[int]) -> None:
+    """On a single CPU the WAL receiver gets priority, or each replay of the service would delay a commit by 30 ms."""
     for process in list_processes(leader_pid):
-        with contextlib.suppress(ProcessLookupError):
+        with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
+            if len(cpus) == 1 and "walreceiver" in " ".join(process.cmdline()):
+                os.sched_setscheduler(process.pid, os.SCHED_FIFO, os.sched_param(1))
             for thread in process.threads():
                 os.sched_setaffinity(thread.id, cpus)
 
