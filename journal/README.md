@@ -95,6 +95,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Damaged pages](ledger-mirror.md) | Two copies of every row, their repair, and a record of commits against a damaged `pg_xact` |
 | [The ledger as a log](ledger-log.md) | Wallets and receipts in pages, one row for each batch, and the switch from the tables |
 | [The ledger's throughput](ledger-throughput.md) | Where an operation's time goes, rows in buffers, the cold start, and what keeps it from five times the peak |
+| [Steal time on the ledger](ledger-steal-time.md) | The latency and the highest rate while the primary has half of its CPU time |
 | [Retention](ledger-retention.md) | Deleting old receipts without losing the audit or charging twice |
 | [Wrong clocks](ledger-clocks.md) | Expiry by running time, and receipts dated by the ledger |
 | [Final refusals](ledger-final-refusals.md) | Fencing the copies that a paused service holds |

@@ -56,6 +56,9 @@ BATCH_INTERVAL_SECONDS = 0.02
 MIN_BUSY_BATCH_SIZE = 4
 BUSY_BATCH_INTERVAL_SECONDS = 0.05
 """Fewer batches have fewer fixed costs. A lone sequential caller never waits for this."""
+MIN_CATCH_UP_BATCH_SIZE, CATCH_UP_SECONDS = 128, 1.0
+"""If a batch of this size outlasts the busy interval, the shorter interval applies for this long. A service that is
+often preempted would otherwise sleep while it has a CPU. See journal/ledger-steal-time.md."""
 READ_SECONDS = 0.001
 MAX_BATCH_BYTES = 512 * 1024
 """A batch takes no further request once it holds this many encoded bytes, about 3,000 operations."""
@@ -297,6 +300,7 @@ class LedgerService:
             functions.append(partial(self._storage.maintain_log))
         if self._retention:
             functions.append(partial(enforce_retention, self._storage, self._retention, self._write_lock))
+        catch_up_deadline = 0.0
         try:
             with run_background_tasks(functions):
                 while True:
@@ -307,10 +311,13 @@ class LedgerService:
                     operation_count = await self._commit_requests()
                     if not self._requests and self._cluster_version.value == self._storage.cluster_version:
                         self._has_work.clear()
-                    if operation_count >= MIN_BUSY_BATCH_SIZE:
+                    now = time.monotonic()
+                    if operation_count >= MIN_CATCH_UP_BATCH_SIZE and now > start_time + BUSY_BATCH_INTERVAL_SECONDS:
+                        catch_up_deadline = now + CATCH_UP_SECONDS
+                    if operation_count >= MIN_BUSY_BATCH_SIZE and now >= catch_up_deadline:
                         await self._pause_links(start_time + BUSY_BATCH_INTERVAL_SECONDS)
                     else:
-                        await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - time.monotonic()))
+                        await asyncio.sleep(max(0.0, start_time + BATCH_INTERVAL_SECONDS - now))
         finally:
             self._is_active = False
             self._failure_count += 1
