@@ -113,3 +113,23 @@ def test_replay_reads_each_batch_once_although_all_clear_pages(monkeypatch):
 
     assert database.read_rows(PageCache(DamageRecord())) == database.expected_rows
     assert database.read_batch_count <= 40 + 1  # The last batch is also read for its first_sequence.
+
+
+def test_pages_that_a_large_batch_earns_are_stored_over_many_batches(monkeypatch):
+    monkeypatch.setattr(cache, "MIN_LOG_BYTES", 0)
+    database, writer = MemoryDatabase(), PageCache(DamageRecord())
+
+    def commit_rows(names):
+        database.run_steps(writer.load_pages(names))
+        (batch := Batch()).puts.add_rows(Locations(names, [b"key"] * len(names)), [bytes(100)] * len(names))
+        prepared = database.run_steps(writer.prepare_batch(batch))
+        database.batches.append(prepared.changes.batch)
+        database.pages |= {name: (sequence, payload) for name, sequence, payload in prepared.changes.pages}
+        writer.commit_batch(prepared)
+        return batch.flushed_names
+
+    commit_rows(names := [b"w" + index.to_bytes(2) for index in range(160)])
+    flushed_names = [commit_rows([b"s"]) for _ in range(40)]
+
+    assert 10 <= max(map(len, flushed_names)) <= 12
+    assert set(itertools.chain(*flushed_names)) >= set(names)

@@ -27,6 +27,8 @@ MIN_LOG_BYTES = 16 << 20
 """No page is stored while the log is shorter. Its replay takes under a second."""
 FLUSH_RATIO = 1.5
 """Bytes of pages for each byte of the log. A higher one shortens the log and a cold start, and costs CPU time."""
+FLUSH_SPREAD_BATCH_COUNT = 16
+"""Divides the credit that one batch spends on pages, so the large batch after a stall does not slow the next."""
 PAGE_COST_BYTES, BATCH_COST_BYTES = 8192, 1024
 """The fixed costs of storing a page, and of replaying a batch."""
 SPARE_BATCH_COUNT = 1200
@@ -217,7 +219,8 @@ class PageCache:
 
     def prepare_batch(self, batch: Batch) -> Steps[PreparedBatch]:
         """Complete `batch`, and return what to store. The pages that it changes must be loaded."""
-        sequence, credit = self.head.sequence + 1, self._flush_credit
+        sequence, credit = self.head.sequence + 1, self._flush_credit / FLUSH_SPREAD_BATCH_COUNT
+        deferred_credit = self._flush_credit - credit
         batch.previous_digest, batch.first_sequence = self.head.digest, sequence
         batch.first_listed_sequence = self.tree.first_listed_sequence or sequence
         pages = [(name, sequence, b"") for name in batch.cleared_names]
@@ -235,14 +238,14 @@ class PageCache:
         row = sequence, hashlib.sha256(payload).digest(), payload
         first_kept_sequence = min(batch.first_sequence - SPARE_BATCH_COUNT, self.pinned_sequence)
         changes = LogChanges(row, pages + tree_changes.pages, tree_changes.deleted_names, first_kept_sequence)
-        return PreparedBatch(batch, changes, tree_changes, len(batch_content), credit)
+        return PreparedBatch(batch, changes, tree_changes, len(batch_content), min(credit, 0) + deferred_credit)
 
     def commit_batch(self, prepared: PreparedBatch) -> None:
         self._new_page_count = 0
         self._apply_batch(LogHead(*prepared.changes.batch[:2]), prepared.batch, prepared.byte_count)
         self.tree.commit_changes(self.head, prepared.tree_changes)
         credit = FLUSH_RATIO * (prepared.byte_count + BATCH_COST_BYTES) + self._new_page_count * PAGE_COST_BYTES
-        self._flush_credit = min(prepared.flush_credit, 0) + credit
+        self._flush_credit = prepared.flush_credit + credit
 
     def evict_pages(self) -> None:
         """Call it only between transactions."""
