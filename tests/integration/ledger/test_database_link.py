@@ -86,6 +86,7 @@ async def test_open_times_out_whichever_message_is_lost(migrated_database):
     assert set(map(type, results)) == {StorageUnavailableError}
 
 
+@pytest.mark.real_time
 async def test_open_succeeds_with_a_round_trip_of_300_milliseconds(migrated_database):
     async with open_proxied_storage(migrated_database, lambda _: asyncio.sleep(0.3)) as storage:
         await storage.open()

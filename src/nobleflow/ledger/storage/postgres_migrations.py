@@ -15,6 +15,8 @@ COPY_STEP_PAGE_COUNT = 2048
 """16 MiB. Each step commits, so it holds few locks, the standbys keep up, and an interrupted migration continues."""
 HAS_SCHEMA = "to_regclass('schema_versions') IS NOT NULL"
 
+_SELECT_SCHEMA_VERSION = "SELECT coalesce(max(version), 0) FROM schema_versions"
+_HAS_PENDING_COPIES = "to_regclass('mirror.pending_copies') IS NOT NULL"
 _LIST_PENDING_COPIES = """
     INSERT INTO mirror.pending_copies
     SELECT relname FROM pg_class WHERE relkind = 'r' AND relnamespace = 'mirror'::regnamespace
@@ -43,8 +45,11 @@ logger = logging.getLogger(__name__)
 
 
 async def has_pending_migrations(connection: asyncpg.Connection, cluster_version: int = FIRST_VERSION) -> bool:
-    migrations = read_migrations("postgres", await _read_schema_version(connection), cluster_version)
-    return bool(migrations) or await _has_pending_copies(connection)
+    """Each new statement takes two round trips, and all share one connect timeout. So there are only two."""
+    if not await connection.fetchval(f"SELECT {HAS_SCHEMA}"):
+        return True
+    version, has_copies = await connection.fetchrow(f"SELECT ({_SELECT_SCHEMA_VERSION}), {_HAS_PENDING_COPIES}")
+    return bool(has_copies or read_migrations("postgres", version, cluster_version))
 
 
 async def apply_migrations(connection: asyncpg.Connection, cluster_version: int = FIRST_VERSION) -> None:
@@ -84,10 +89,10 @@ def _build_statements(version: int, script: str) -> str:
 
 
 async def _has_pending_copies(connection: asyncpg.Connection) -> bool:
-    return bool(await connection.fetchval("SELECT to_regclass('mirror.pending_copies') IS NOT NULL"))
+    return bool(await connection.fetchval(f"SELECT {_HAS_PENDING_COPIES}"))
 
 
 async def _read_schema_version(connection: asyncpg.Connection) -> int:
     if not await connection.fetchval(f"SELECT {HAS_SCHEMA}"):
         return 0
-    return int(await connection.fetchval("SELECT coalesce(max(version), 0) FROM schema_versions"))
+    return int(await connection.fetchval(_SELECT_SCHEMA_VERSION))
