@@ -80,7 +80,8 @@ async def test_client_that_offers_http_2_to_haproxy_notices_a_cut_response(
     command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=localhost", "-keyout", "-", "-out", "-"]
     pem_file.write_bytes(subprocess.run(command, capture_output=True, check=True).stdout)
     async with await asyncio.start_server(send_cut_response, "127.0.0.1", 0) as router:
-        config = build_haproxy_config(router.sockets[0].getsockname()[1]).replace(":443", f"127.0.0.1:{port}")
+        config = build_haproxy_config(router.sockets[0].getsockname()[1])
+        config = config.replace("bind :443", f"bind 127.0.0.1:{port}")
         (tmp_path / "haproxy.cfg").write_text(config.replace("/etc/haproxy/public.pem", str(pem_file)))
         async with run_proxy(port, "/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg", **environment):
             options = ["--http2", "--insecure", "--no-buffer", "--silent", "--noproxy", "*"]
@@ -224,7 +225,7 @@ async def test_haproxy_uses_live_routers_while_none_is_ready_and_hides_private_r
         config = re.sub(r" check-ssl| ssl verify .*| ssl crt .*| agent-check .*", "", config)
         config = re.sub(r"router-\d.example.com:.*", f"127.0.0.1:{router.port}", config)
         config += f"listen statistics\n    bind 127.0.0.1:{statistics_port}\n    stats uri /\n"
-        config_file.write_text(config.replace(":443", f"127.0.0.1:{port}"))
+        config_file.write_text(config.replace("bind :443", f"bind 127.0.0.1:{port}"))
         async with run_proxy(statistics_port, "/usr/sbin/haproxy", "-db", "-f", config_file):
             await wait_until(are_ready_backends_down, 30)
 
