@@ -53,6 +53,7 @@ _NEW_CONNECTION_READ_COUNT = 3
 """Two for a TLS handshake, and one for the request head."""
 _MAX_FLOOD_USER_SHARE = 0.1
 _MIN_TASK_SECONDS = 100e-6
+_BATCH_DECAY = 0.95
 _PRIORITY_SECONDS = 0.002
 """A connection that has used less than this is read before its cause's new handshakes."""
 _NO_WORKERS = view_rows(WorkerRow, bytearray(WorkerRow.dtype.itemsize))
@@ -114,6 +115,8 @@ class ConnectionTable:
         self._may_have_evictable_connection = True
         self._other_seconds = self._task_seconds = self._polled_at = 0.0
         self._batch_size = 1
+        self._batch_elapsed_seconds = self._batch_cpu_seconds = _MIN_TASK_SECONDS
+        """Decaying sums over the batches. Their ratio is 2 if other tasks or the hypervisor take half of the CPU."""
         self._loop.add_reader(self.urgent_epoll_fd, self._poll_urgent_connections)
         self.set_deferred(False)
 
@@ -318,8 +321,9 @@ class ConnectionTable:
 
     def _serve_batch(self, *, follows_poll: bool) -> None:
         """A read can wake a task, which runs after the batch. The previous batch predicts the cost of those."""
-        cpu_seconds = time.thread_time()
-        end_time = self._choose_batch_end(cpu_seconds)
+        cpu_seconds = first_cpu_seconds = time.thread_time()
+        started_at = now = time.monotonic()
+        end_time = self._choose_batch_end(cpu_seconds, now)
         seconds_per_task = max(self._task_seconds / self._batch_size, _MIN_TASK_SECONDS)
         size = 1
         for size, connection in enumerate(self._read_queue.take_items(), 1):
@@ -331,16 +335,22 @@ class ConnectionTable:
             self._charge_connection(connection, cpu_seconds - start_cpu_seconds)
             if starts_handshake:
                 connection.used_seconds = 0.0
-            if time.monotonic() + size * seconds_per_task >= end_time:
+            if (now := time.monotonic()) + size * seconds_per_task >= end_time:
                 break
+        self._batch_elapsed_seconds = _BATCH_DECAY * self._batch_elapsed_seconds + now - started_at
+        self._batch_cpu_seconds = _BATCH_DECAY * self._batch_cpu_seconds + cpu_seconds - first_cpu_seconds
         self._batch_size, self._task_seconds = size, 0.0
         if self._read_queue:
             self._schedule_batch()
 
-    def _choose_batch_end(self, cpu_seconds: float) -> float:
-        """The limit is in elapsed time, because peers also wait while interrupts or other processes have the CPU."""
-        now, other_seconds = time.monotonic(), self._budget.measure_other_work(cpu_seconds)
+    def _choose_batch_end(self, cpu_seconds: float, now: float) -> float:
+        """The limit is in elapsed time, because peers also wait while interrupts or other processes have the CPU.
+
+        So the other work is converted to elapsed time too, or a contended CPU would lower the queue's share.
+        """
+        other_seconds = self._budget.measure_other_work(cpu_seconds)
         new_seconds, self._other_seconds = other_seconds - self._other_seconds, other_seconds
+        new_seconds *= max(self._batch_elapsed_seconds / max(self._batch_cpu_seconds, _MIN_TASK_SECONDS), 1.0)
         return now + self._budget.choose_batch_seconds(
             new_seconds, now, self.is_startup_delayed, self._backlog_user_share
         )
