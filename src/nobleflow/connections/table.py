@@ -127,6 +127,10 @@ class ConnectionTable:
     def queued_count(self) -> int:
         return len(self._read_queue)
 
+    def compute_queue_wait(self) -> float:
+        """Return the seconds for which the oldest connection in the read queue has waited."""
+        return self._read_queue.compute_wait(time.monotonic())
+
     def listen(
         self,
         listener: socket.socket,

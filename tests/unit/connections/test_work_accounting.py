@@ -126,6 +126,22 @@ async def test_backlog_gets_more_of_a_saturated_cpu_only_for_users(
     assert share == pytest.approx(expected_share, abs=0.04)
 
 
+@pytest.mark.parametrize("elapsed_per_cpu_second", [1, 2, 3])
+async def test_queue_keeps_its_share_of_a_contended_cpu(cpu_clock, monkeypatch, elapsed_per_cpu_second):
+    monkeypatch.setattr(batch_budget.time, "monotonic", lambda: cpu_clock.seconds * elapsed_per_cpu_second)
+    monkeypatch.setattr("nobleflow.connections.table.CHECK_INTERVAL_SECONDS", 600)
+    async with serve_echo() as server:
+        reads = record_reads(server, cpu_clock, 0.0005)
+        for client_socket in await connect_sockets(server, 500):
+            client_socket.send(b"request")
+        read_counts = []
+        while len(reads) < 500:
+            read_counts.append(len(reads))
+            cpu_clock.seconds += 0.02
+            await asyncio.sleep(0)
+    assert read_counts[-1] - read_counts[-11] == pytest.approx(10 * 0.25 * 0.02 / 0.0005, rel=0.2)
+
+
 async def test_other_causes_and_light_connections_of_the_same_source_precede_a_flood(cpu_clock):
     async with serve_echo() as server:
         reads = record_reads(server, cpu_clock, 0.004)

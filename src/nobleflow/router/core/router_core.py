@@ -111,6 +111,10 @@ _VOCABULARY_TYPES = frozenset(get_args(VocabularyMessage))
 TIMER_INTERVAL_SECONDS = 0.02
 FAILOVER_SECONDS = 1.0
 """Nearly all clients of a failed process have reconnected by then."""
+RECOVERY_SECONDS = 10.0
+"""For this long after a failover, a backlog of connections is assumed to hold resumes."""
+MAX_RECOVERY_WAIT_SECONDS = 0.4
+"""If a connection then waits longer for its first read, new streams are refused (journal/returning-connections.md)."""
 
 
 class CoreHost(Timers, Protocol):
@@ -262,7 +266,7 @@ class RouterCore:
         self._shedder = LoadShedder()
         self._drain: Drain | None = None
         self._is_secret_missing = False
-        self._is_reply_scheduled = False
+        self._is_reply_scheduled = self._has_waiting_resumes = False
         self._heard_peer_ids: set[ProcessId] = set()
         """The peers that have sent a message since the last reset of their link."""
         self._relay_receiver_ids: deque[set[ProcessId]] = deque([set()] * RELAY_PERIOD_TICKS, RELAY_PERIOD_TICKS)
@@ -418,6 +422,11 @@ class RouterCore:
     def report_cpu_utilization(self, ratio: float) -> None:
         self._shedder.record_utilization(ratio, self._count_load_readers())
 
+    def report_connection_wait(self, seconds: float) -> None:
+        """`seconds` is the longest wait in the read queues, or 0 if a flood causes it."""
+        is_recovering = self._ticks.was_expedited_within(RECOVERY_SECONDS)
+        self._has_waiting_resumes = is_recovering and seconds > MAX_RECOVERY_WAIT_SECONDS
+
     # Operations.
 
     def start_drain(self) -> None:
@@ -546,6 +555,8 @@ class RouterCore:
             return RequestError("unavailable", "the ledger is unreachable")
         if self._count_load_readers() > self._shedder.stream_limit:
             return RequestError("overloaded", "this router is at its CPU limit")
+        if self._has_waiting_resumes:
+            return RequestError("overloaded", "this router is resuming the streams of a failed router")
         return None
 
     # Internals.

@@ -175,6 +175,9 @@ class TickSchedule:
     def is_expedited(self) -> bool:
         return self._clock.monotonic() < self._expedited_until
 
+    def was_expedited_within(self, seconds: float) -> bool:
+        return self._clock.monotonic() < self._expedited_until + seconds
+
     def expedite_steps(self, seconds: float) -> None:
         self._expedited_until = max(self._expedited_until, self._clock.monotonic() + seconds)
 

@@ -141,6 +141,7 @@ class Driver:
             self.core.report_cpu_utilization(utilization.stream_ratio)
             reader_count = self.core.stream_service.count_readers()
             queued_count = 0 if utilization.has_flood else self.client_connections.queued_count
+            self.core.report_connection_wait(queued_count and self.client_connections.compute_queue_wait())
             self.membership.balancer.record_busy_ratio(utilization.busy_ratio, reader_count, queued_count)
 
     def _read_clocks(self) -> CpuClocks:
