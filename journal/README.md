@@ -42,6 +42,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
 | [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
+| [Returning clients and workers](returning-connections.md) | The read queue after a crash near saturation, and why there are no TLS session tickets |
 | [Overload](overload.md) | A collapse after one kill, and timeouts that follow the measured delay |
 | [A slow router](slow-routers.md) | How a router with late timers or lost packets is recognized, and gives up what other routers' streams depend on |
 | [Load balancing](load-balancing.md) | Shifting clients and workers from busy routers and processes |

@@ -423,7 +423,7 @@ class RouterCore:
         self._shedder.record_utilization(ratio, self._count_load_readers())
 
     def report_connection_wait(self, seconds: float) -> None:
-        """`seconds` is the longest wait in the read queues, or 0 if a flood causes it."""
+        """`seconds` is the longest wait in the clients' read queue, or 0 if a flood causes it."""
         is_recovering = self._ticks.was_expedited_within(RECOVERY_SECONDS)
         self._has_waiting_resumes = is_recovering and seconds > MAX_RECOVERY_WAIT_SECONDS
 
