@@ -196,3 +196,8 @@ The second table has only the streams with one cause of their stall, so its tail
 - Six routers had a storm p99 of 0.80 to 0.88 s.
 
 We then replaced the five worst machines, and loaded all cores for 15 s. Eight of the 16 routers' machines now lost 14 to 48%, five of which had been quiet during the run. A second seed could not have been valid, so it was not run.
+
+## With the fixes of 0.7.0
+**The questions:** which division of a machine between its router and its load keeps the load on time, and where does a killed router's stall go at full size?
+The first needs the tunnel and the hosts' stolen time, but not the full size: four routers at the peak's density, a machine for half of the killed router's load, and a ledger.
+The second needs the 20 machines above.
