@@ -47,6 +47,7 @@ def describe_host(samples, load_samples):
         "At most": f"{max(rate[0] for rate in rates):,.0f}",
         "Dropped": f"{compute_packet_rates(first, last)[2] * seconds:,.0f}",
         "Other CPUs busy": f"{other_shares['User'] + other_shares['Kernel']:.0%}",
+        "Stolen from them": f"{other_shares['Stolen']:.0%}",
         "Load late": f"{sum(sample.late_seconds for sample in load_samples) / max(1, len(load_samples)):.1%}",
     }
 
