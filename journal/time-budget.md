@@ -201,3 +201,61 @@ We then replaced the five worst machines, and loaded all cores for 15 s. Eight o
 **The questions:** which division of a machine between its router and its load keeps the load on time, and where does a killed router's stall go at full size?
 The first needs the tunnel and the hosts' stolen time, but not the full size: four routers at the peak's density, a machine for half of the killed router's load, and a ledger.
 The second needs the 20 machines above.
+
+### Dividing a machine
+These are single runs of `storm-with-router-crash` until 85 s, with TLS. The first four used 118d3b24, one seed and the same four routers' machines, at scale 0.25. With so few routers a kill overloads the others, so their stalls say little about the peak.
+
+| Router's processes; load's | The latest load process | Refused | Violations | The killed router's stall p50 / p99, s |
+|---|---|---|---|---|
+| **Four on CPUs 0 to 3; four on 4 to 7** | **1.1%: valid** | 2.7% | 0 | 2.5 / 4.0 |
+| The same, with an idle-class loop on each CPU, so that none halts | 6.3% | 23% | 297 | 5.4 / 13.0 |
+| Five on 0 to 4; three on 5 to 7 | 18% | 0.6% | 0 | 1.6 / 2.5 |
+| Five and five, all unpinned, with the load at a higher priority | 2.3% | 14% | 56 | 4.2 / 6.8 |
+
+- **No other division is better.** A core that goes to the router is missed by the load, and sharing all cores costs both.
+- **The loop was a wrong guess.** We took stolen time for the delay of waking a halted CPU, but it only fell from 5 to 9% to 5 to 6%. The loops also got more than idle time, probably because Linux shares the CPUs among sessions first.
+- **Those violations are the routers':** all but one were resumes that got no header for 5 s, at a successor whose loop passes took 0.1 to 0.7 s. Its machine dropped no packet.
+- **Interrupts decide which load process is latest.** The virtual devices interrupt CPUs 3, 4, 6 and 7, and in run 7 below the process on CPU 6 was the latest on 12 of the 16 routers' machines.
+  So a run on eight routers (ff2a9913, scale 0.5) exchanged the two halves on four machines. Their load was not clearly less late, and the three undisturbed ones left their routers 10 to 11% idle instead of 16 to 19%. That run was invalid, because one machine
+  lost 27% of its time. It had 262 silences, nearly all of that machine's clients, and the killed router's stall was 2.4 / 6.8 s.
+- **Screening did predict the next ten minutes.** Of 21 machines that we loaded for 40 s, the two worst of the 17 that we kept were the two that spoiled run 7.
+
+### Run 7, before the work on speed
+It used 118d3b24, seed 7101 and default settings. **It is invalid:** 11 of 68 load processes were late, four of them for 11 to 31% of the time and the others for under 4%.
+
+| | Run 7 | Target |
+|---|---|---|
+| Tokens/s; interruptions; unplanned exits | 2,374,000; 0; 0 | |
+| Violations, all of them late keepalives | 1,240 | 0 |
+| Rejected for overload | 0.084% | 0.1% |
+| Stall p99: storm; burst; killed router, s | 1.29; 1.57; 2.12 | 0.9; 1.6; 1.1 |
+| Unaffected streams, p50 / p99, s | 0.21 / 0.50 | |
+| Added latency p50 / p99, ms | 88 / 271 | p99 150 |
+| False handoffs per 1,000 streams; discarded worker time; mean answer, s | 4.7; 6.2%; 17.5 | |
+| µs per token: routers; ledger | 17.4; 0.6 | |
+
+| | Typical (p50) | p99 | Slowest 1% | Limit (p50) |
+|---|---|---|---|---|
+| **Answer** | **13.82** | **59.6** | **64.7** | 9.64 |
+| **First token** | **1.33** | **3.38** | **3.88** | 0.85 |
+| **Stall in the storm** | **0.53** | **1.25** | **1.71** | 0.03, or 0.36 with the prefill |
+| **Stall in the burst** | **0.89** | **1.60** | **1.95** | 0.04, or 0.77 with the prefill |
+| **Stall after the router's kill** | **1.05** | **2.14** | **2.27** | 0.14 |
+| - before the kill, and the client's reconnection | 0.27 | 1.35 | 0.83 | |
+| - the worker's reconnection, beyond that | 0.00 | 0.58 | 0.14 | |
+| - routers: takeover, journal and write | 0.65 | 1.56 | 1.30 | |
+
+| Seconds after the kill, for each successor and its 1,130 streams | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| It is elected | 0.11 | 0.15 | 0.17 | 0.21 |
+| It has logged the last takeover | 0.21 | 0.28 | 0.29 | 0.44 |
+| Half of the workers are back; half of the clients | 0.20; 0.27 | 0.19; 0.24 | 0.26; 0.30 | 0.22; 0.25 |
+| Half of the workers have their `Assign` again | 0.35 | 0.44 | 0.50 | 0.76 |
+| Half; 90%; 99% of the streams have a token | 0.83; 1.31; 1.78 | 0.88; 1.44; 1.94 | 0.99; 1.54; 2.14 | 1.34; 1.64; 1.98 |
+
+The longest phase came last, after the worker had its `Assign`. The routers' cores spent 41 to 53% of the time in user code and 25 to 30% in the kernel, lost 1 to 7% to their hosts, and were 9 to 30% idle.
+
+Two machines were last, and their clients had 99% of the silences:
+- **A slower one,** with only 6% stolen. Its router shifted a third of its clients, so it sent 39,000 packets/s instead of 11,000, and dropped 88,000 packets within 16 s. It had the four latest load processes.
+- **The one with half of the killed router's load** lost 39% of its time and dropped 349,000 packets. The table of machines showed 0% for it, because it counted only the servers' CPUs. It now shows the others too.
+  Its first loss, at 28 s, caused about 600 handoffs. Then the throughput dipped by a fifth, and 70,000 streams were open before the storm instead of 58,000. We take that for a false storm alarm, which the logs do not record.
