@@ -33,7 +33,9 @@ class SegmentAllocator:
         self._info = info
         self._membership = membership
         self._followers: tuple[Member, Member] | None = None
-        self._opened: _OpenSegment | None = None
+        self._opened: dict[int, _OpenSegment] = {}
+        """By the index in `_followers` of the one that would take it over."""
+        self._successor_index = 0
         self._next_review_at = -inf
 
     @property
@@ -42,8 +44,9 @@ class SegmentAllocator:
 
     def allocate_receipt(self, wallet_id: str, now: float) -> tuple[Segment, Intent]:
         """Return a new stream's segment and its INTENT, which is not proposed yet. Requires `has_quorum`."""
-        if (opened := self._opened) is None or not opened.segment.accepts_streams:
-            opened = self._opened = self._open_segment(now)
+        index = self._successor_index = (self._successor_index + 1) % self._count_successors()
+        if (opened := self._opened.get(index)) is None or not opened.segment.accepts_streams:
+            opened = self._opened[index] = self._open_segment(index, now)
         segment, stream_index = opened.segment, next(opened.stream_indexes)
         segment.count_allocated_receipt(1)
         if stream_index == MAX_STREAMS_PER_SEGMENT - 1:
@@ -51,16 +54,16 @@ class SegmentAllocator:
         return segment, Intent(stream_index, build_receipt(segment.segment_id, stream_index, wallet_id), wallet_id)
 
     def seal_segment(self) -> None:
-        if self._opened:
-            self._opened.segment.stop_accepting_streams()
-            self._opened = None
+        for opened in self._opened.values():
+            opened.segment.stop_accepting_streams()
+        self._opened.clear()
 
     def check_followers(self, now: float) -> None:
         if not self._followers or now >= self._next_review_at or not any(map(self._is_member_healthy, self._followers)):
             self._next_review_at = now + _FOLLOWER_REVIEW_SECONDS
             peers = select_followers(self._info, self._membership.list_peers(), self._is_peer_healthy)
             self._followers = peers and (_build_member(peers[0]), _build_member(peers[1]))
-        if (opened := self._opened) and (
+        if (opened := next(iter(self._opened.values()), None)) and (
             now >= opened.opened_at + self._compute_duration() or opened.followers != set(self._followers or ())
         ):
             self.seal_segment()
@@ -74,9 +77,13 @@ class SegmentAllocator:
         factor = 2 if len(context.streams) >= BUSY_STREAM_COUNT else 1
         return min(factor * context.config.segment_duration_seconds, MAX_SEGMENT_DURATION_SECONDS)
 
-    def _open_segment(self, now: float) -> _OpenSegment:
-        followers = self._followers
-        assert followers is not None, "a segment needs a quorum"
+    def _count_successors(self) -> int:
+        is_busy = len(self._table.context.streams) >= BUSY_STREAM_COUNT
+        return 2 if is_busy and self._followers and all(map(self._is_member_healthy, self._followers)) else 1
+
+    def _open_segment(self, successor_index: int, now: float) -> _OpenSegment:
+        assert self._followers is not None, "a segment needs a quorum"
+        followers = self._followers[successor_index], self._followers[1 - successor_index]
         unix_time = self._table.context.ledger.get_receipt_time()
         third = self._membership.get_peer(followers[1].process_id)
         has_vacancy = third is None or third.is_retired or has_been_absent(third, now, VACATE_AFTER_SECONDS)
