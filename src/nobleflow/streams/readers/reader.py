@@ -73,6 +73,7 @@ class Reader:
         "_answered_challenge",
         "_challenge",
         "_context",
+        "_has_missed_tokens",
         "_held_update",
         "_is_checking_deletion",
         "_is_paused",
@@ -105,7 +106,7 @@ class Reader:
         self._receipt = self._owner_wallet_id = ""
         self.lease: SourceLease | None = None
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
-        self._is_checking_deletion = False
+        self._is_checking_deletion = self._has_missed_tokens = False
         self._challenge: float | None = None
         self._answered_challenge: float | None = None
         self.is_caller = False
@@ -224,8 +225,17 @@ class Reader:
         if self.check_deletion and update.info and update.info.receipt == self._receipt and not is_withdrawn:
             self._held_update = update
             self._start_deletion_check(update.info.wallet_id, None if update.end else source_id)
+            if self.check_deletion and update.challenge is not None:
+                self._verify_during_check(update, update.info.wallet_id)
         else:
+            self._has_missed_tokens |= self._held_update is not None  # An empty update follows the first tokens.
             self._apply_update(update, now)
+
+    def _verify_during_check(self, update: ReaderUpdate, owner_wallet_id: str) -> None:
+        """The first bytes of the status line prove a returning client's presence, and say nothing about the stream."""
+        is_returning = self._next_offset > 0 and self.sink.is_resumable and not (self.is_caller or self.is_closed)
+        if is_returning and (self._owner_wallet_id or self.acquire_share(owner_wallet_id)):
+            self._receive_challenge(update)
 
     def _start_deletion_check(self, wallet_id: str, leader_id: ProcessId | None) -> None:
         if self.check_deletion and not self._is_checking_deletion:
@@ -238,6 +248,9 @@ class Reader:
             self.fail(error)
         elif update and not self.is_closed:
             self._apply_update(update, self._context.clock.monotonic())
+            if self._has_missed_tokens:
+                self._request_missing_tokens()
+                self._context.outbox.request_proposal()
 
     def _apply_update(self, update: ReaderUpdate, now: float) -> None:
         if not self.is_started:
