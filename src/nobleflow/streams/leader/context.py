@@ -46,7 +46,7 @@ class RecordSink(Protocol):
     def convert_to_unix_time(self, monotonic_time: float) -> float: ...
 
     def watch_tokens(self, leader: "StreamLeader") -> None:
-        """Call its `handle_committed_tokens` whenever tokens of its stream commit."""
+        """Call its `announce_committed_tokens` and `handle_delivered_tokens` around each delivery of its tokens."""
 
     def unwatch_tokens(self, leader: "StreamLeader") -> None: ...
 

@@ -317,11 +317,13 @@ class StreamLeader:
         if self._apply_event(Event.END_PROPOSED, now):
             self._propose_end("cancelled", is_withdrawn=self._is_withdrawn, is_requested=True)
 
-    def handle_committed_tokens(self) -> None:
+    def announce_committed_tokens(self, proposed_at: float) -> None:
         if not self._finish_reason:
-            if self._subscriptions.flush_first_tokens():
-                self._segment.unwatch_tokens(self)
-        elif self.state.token_count >= self._writer.row.next_offset:
+            self._segment.unwatch_tokens(self)
+            self._subscriptions.announce_first_tokens(proposed_at)
+
+    def handle_delivered_tokens(self) -> None:
+        if self._finish_reason and self.state.token_count >= self._writer.row.next_offset:
             self._segment.unwatch_tokens(self)
             self._deliver_whole_answer(self._context.clock.monotonic())
 

@@ -342,13 +342,11 @@ class Subscriptions:
         update.requires_proof = self._requires_proof(is_non_streaming=subscription.is_non_streaming)
         self._outbox.send(subscription.process_id, update)
 
-    def flush_first_tokens(self) -> bool:
-        """Tokens that end a stall must not wait in the frame pacer. Return False until they have committed."""
-        if any(entry.token_count == self._state.token_count for entry in self._subscriptions.values()):
-            return not self.has_leases
-        for process_id, reader_id in self._live_readers:  # An empty update is due at once, with all that precedes it.
-            self._outbox.send(process_id, ReaderUpdate(reader_id, None, None, 0, None))
-        return True
+    def announce_first_tokens(self, proposed_at: float) -> None:
+        """Tokens that end a stall must not wait in the frame pacer, and an update makes their frame due."""
+        for process_id, reader_id in self._live_readers:
+            is_confirmed = proposed_at > self._subscriptions[reader_id].challenge
+            self._outbox.send(process_id, ReaderUpdate(reader_id, None, None, 0, None, is_confirmed=is_confirmed))
 
     def release_readers(self) -> None:
         for reader_id, subscription in self._subscriptions.items():

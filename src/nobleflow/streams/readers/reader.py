@@ -225,10 +225,12 @@ class Reader:
         if self.check_deletion and update.info and update.info.receipt == self._receipt and not is_withdrawn:
             self._held_update = update
             self._start_deletion_check(update.info.wallet_id, None if update.end else source_id)
-            if self.check_deletion and update.challenge is not None:
+            if self._held_update is update and update.challenge is not None:
                 self._verify_during_check(update, update.info.wallet_id)
+        elif self._held_update and update.is_confirmed:
+            self._finish_deletion_check(None)
         else:
-            self._has_missed_tokens |= self._held_update is not None  # An empty update follows the first tokens.
+            self._has_missed_tokens |= self._held_update is not None  # An empty update comes with the first tokens.
             self._apply_update(update, now)
 
     def _verify_during_check(self, update: ReaderUpdate, owner_wallet_id: str) -> None:
@@ -243,6 +245,8 @@ class Reader:
             self.check_deletion(self._receipt, wallet_id, leader_id, self._finish_deletion_check)
 
     def _finish_deletion_check(self, error: RequestError | None) -> None:
+        if self.check_deletion is None:  # The leader's confirmation was earlier.
+            return
         update, self._held_update, self.check_deletion = self._held_update, None, None
         if error:
             self.fail(error)

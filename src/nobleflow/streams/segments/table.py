@@ -42,6 +42,8 @@ _MAX_ENTRY_BYTES = 256 << 10
 _TAKEOVER_SECONDS_PER_STREAM = 0.001
 """See journal/takeover-work.md."""
 _MAX_BUSY_SECONDS = 1.5
+_ROUNDING_SECONDS = 1e-6
+"""Exceeds the error of a conversion to Unix time and back."""
 _COMMIT_TIMEOUT_SECONDS = 0.15
 """After this long without a commit, records wait unproposed, so they are dropped and not billed if the leader fails."""
 
@@ -312,12 +314,17 @@ class Segment:
         context.token_store.append_runs(record, self._log_indexes, record.proposed_at)
         if self.is_leading:
             context.metrics.delivered_token_count += len(record.token_ids) // 4
+            leaders = self._list_token_listeners(record) if self._token_listeners else []
+            for leader in leaders:
+                leader.announce_committed_tokens(record.proposed_at - self._clock_offset_seconds - _ROUNDING_SECONDS)
             for process_id, batch in context.token_store.list_deliveries(record, self._log_indexes):
                 context.outbox.send(process_id, LiveTokens(batch))
-            if listeners := self._token_listeners:
-                stream_indexes = np.frombuffer(record.runs, RUN_DTYPE)["target"].tolist()
-                for leader in [listeners[index] for index in listeners.keys() & stream_indexes]:
-                    leader.handle_committed_tokens()
+            for leader in leaders:
+                leader.handle_delivered_tokens()
+
+    def _list_token_listeners(self, record: Tokens) -> list[StreamLeader]:
+        stream_indexes = np.frombuffer(record.runs, RUN_DTYPE)["target"].tolist()
+        return [self._token_listeners[index] for index in self._token_listeners.keys() & stream_indexes]
 
     def archive_stream(self, stream_index: int, data: bytes) -> None:
         self._table.journal.write_archive_item(self.segment_id, stream_index, data)
