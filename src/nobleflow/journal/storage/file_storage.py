@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import os
 import threading
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -59,6 +60,7 @@ class FileStorage:
         self._batches: dict[StorageQueue, SimpleQueue[list[StorageOperation] | None]] = {
             queue: SimpleQueue() for queue in get_args(StorageQueue)
         }
+        self._completions: deque[Callable[[], None]] = deque()
         self._threads: list[threading.Thread] = []
         self._stop_event = threading.Event()
         self._free_bytes = self._measure_free_bytes()
@@ -68,13 +70,19 @@ class FileStorage:
 
         def run_batches(queue: StorageQueue) -> None:
             while (operations := self._batches[queue].get()) is not None:
-                loop.call_soon_threadsafe(handle_completion, self._run_batch(queue, operations))
+                self._completions.append(partial(handle_completion, self._run_batch(queue, operations)))
+                loop.call_soon_threadsafe(self.deliver_completions)
 
         tasks = {f"journal-{queue}": partial(run_batches, queue) for queue in self._batches}
         for name, task in (tasks | {"journal-space": partial(self._watch_free_space)}).items():
             thread = threading.Thread(target=task, name=name, daemon=True)
             thread.start()
             self._threads.append(thread)
+
+    def deliver_completions(self) -> None:
+        """The event loop would call it only in its next pass, which a commit should not wait for."""
+        while self._completions:
+            self._completions.popleft()()
 
     def stop_writers(self) -> None:
         """Finish the submitted batches. Call it before the event loop is closed. Files stay readable."""

@@ -313,6 +313,7 @@ class RouterCore:
             self._send_messages()
             return
         self._deliver_local_messages()
+        self._ticks.limit_output_delay()
         if not self._is_reply_scheduled and (self._outbox.has_messages or self._pacer.has_due_batches):
             self._is_reply_scheduled = True
             self._host.call_later(0, self._send_replies)
@@ -341,6 +342,8 @@ class RouterCore:
 
     def handle_storage_completion(self, completion: StorageCompletion) -> None:
         self.journal.handle_storage_completion(completion)
+        if completion.queue == "log":
+            self._ticks.run_expedited_steps()
         self._send_messages()
 
     def handle_urgent_input(self) -> None:

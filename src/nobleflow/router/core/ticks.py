@@ -30,6 +30,7 @@ _EXTRA_PROPOSAL_SHARE = 0.25
 """The least time between two proposals that do not wait for the tick."""
 _REPLAY_SHARE = 0.125
 """The least time between two steps that replay readers' backlogs."""
+_MAX_OUTPUT_DELAY_SECONDS = 0.008
 
 
 class NoRuns(RelayMessage, tag="no_runs"):
@@ -168,6 +169,7 @@ class TickSchedule:
         self._tick_started_at = self._next_tick_at = 0.0
         """Both are early by `_EARLY_SHARE`."""
         self._next_extra_proposal_at = self._expedited_until = -inf
+        self._output_due_at: float | None = None
         self._clock_offset_seconds = -clock.monotonic()
         """The tick clock starts at 0, so a process that joins adopts the cluster's."""
 
@@ -184,9 +186,18 @@ class TickSchedule:
     def run_expedited_steps(self) -> None:
         """Call it before long work, which the event loop would otherwise run before the results of the last input."""
         if self.tick_seconds and self.is_expedited and not self._is_proposal_pending:
-            self._is_extra_proposal_requested = False
+            self._is_extra_proposal_requested, self._output_due_at = False, None
             self._propose_entries(True)
             self._start_write()
+
+    def limit_output_delay(self) -> None:
+        """Call it after each input. A successor's pass can take 0.1 s, and its output should not wait for the end."""
+        if self.is_expedited:
+            now = self._clock.monotonic()
+            if self._output_due_at is None:
+                self._output_due_at = now + _MAX_OUTPUT_DELAY_SECONDS
+            elif now > self._output_due_at:
+                self.run_expedited_steps()
 
     def get_tick_time(self) -> float:
         return self._clock.monotonic() + self._clock_offset_seconds

@@ -15,7 +15,7 @@ from nobleflow.cluster.peer_network import PEER_SERVICE, PeerNetwork, decode_fra
 from nobleflow.connections.batch_budget import BatchBudget
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.grammar.processes import ForkServer
-from nobleflow.journal.storage.interface import Storage
+from nobleflow.journal.storage.file_storage import FileStorage
 from nobleflow.network.addresses import format_address
 from nobleflow.network.link import LinkOptions
 from nobleflow.protocol.identifiers import ProcessId
@@ -58,7 +58,7 @@ class Driver:
         security: Security,
         members_file: Path,
         vocabularies: VocabularyFiles,
-        storage: Storage,
+        storage: FileStorage,
         ledger: LedgerPort,
         cluster_version: ClusterVersion,
         answer_request: Callable[[Request], Answer],
@@ -66,6 +66,7 @@ class Driver:
     ) -> None:
         self.cpu_utilization = 0.0
         self._loop = asyncio.get_running_loop()
+        self._storage = storage
         self._members_file = members_file
         self._member_writer = ThreadPoolExecutor(max_workers=1)
         self._read_runnable_seconds = read_runnable_seconds
@@ -120,6 +121,7 @@ class Driver:
         delay_seconds = self.core.compute_timer_delay()
         self._loop.call_later(delay_seconds, self.check_timeouts)
         self._measure_utilization()
+        self._storage.deliver_completions()
         self.core.check_timeouts()
         self.membership.check_timeouts()
         clients = self.client_connections
@@ -173,6 +175,7 @@ class Driver:
         frame = decode_frame(decode_peer_frame, payload)
         if isinstance(frame, CoreBatch):
             self.core.receive_messages(sender, frame.messages)
+            self._storage.deliver_completions()
         elif isinstance(frame, PeerCall | PeerReply):
             self.caller.receive_message(sender, frame)
         else:
