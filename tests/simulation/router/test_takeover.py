@@ -13,7 +13,7 @@ from nobleflow.journal.messages import VoteRequest
 from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.core import router_core
 from nobleflow.scheduling.messages import JobReport, RelayRuns
-from nobleflow.streams.messages import Query, Subscribe
+from nobleflow.streams.messages import Query, ReaderUpdate, Subscribe
 from nobleflow.streams.segments import table
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.responses import Response
@@ -219,6 +219,36 @@ def test_readers_of_a_large_takeover_resume_without_the_ledger(large_scenario):
     large_scenario.cluster.advance_time(HINTED_ANSWER_SECONDS + 0.2)
 
     assert {client.response.status for client in large_scenario.clients} == {200}
+
+
+def test_first_tokens_replace_the_answer_of_a_slow_ledger(large_scenario):
+    token_counts = {client: len(client.token_ids) for client in large_scenario.clients}
+    large_scenario.cluster.ledger.outage_started_at = large_scenario.cluster.events.now
+    large_scenario.connect_clients()
+    large_scenario.cluster.advance_time(HINTED_ANSWER_SECONDS / 3)
+
+    assert all(len(client.token_ids) > count for client, count in token_counts.items())
+    assert not large_scenario.count_receivers(Query)
+
+
+def test_tokens_that_were_proposed_before_a_subscription_do_not_confirm_the_leader(scenario):
+    cluster, client = scenario.cluster, scenario.clients[0]
+    for process in (scenario.successor, scenario.follower):
+        process.router.pause()
+    cluster.advance_time(0.1)
+    scenario.frames.clear()
+    scenario.move_client(client)
+    cluster.advance_time(0.03)
+    token_count = len(client.token_ids)
+    assert client.response.status is None
+
+    for process in (scenario.successor, scenario.follower):
+        process.router.resume()
+    cluster.advance_time(0.1)
+
+    updates = [item for _, _, messages in scenario.frames for item in messages if type(item) is ReaderUpdate]
+    assert [update.is_confirmed for update in updates if update.info is None][:1] == [False]
+    assert len(client.token_ids) > token_count
 
 
 def test_busy_leader_does_not_serve_a_deleted_stream(scenario):
