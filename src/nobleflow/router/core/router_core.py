@@ -342,8 +342,6 @@ class RouterCore:
 
     def handle_storage_completion(self, completion: StorageCompletion) -> None:
         self.journal.handle_storage_completion(completion)
-        if completion.queue == "log":
-            self._ticks.run_expedited_steps()
         self._send_messages()
 
     def handle_urgent_input(self) -> None:

@@ -30,7 +30,6 @@ _EXTRA_PROPOSAL_SHARE = 0.25
 """The least time between two proposals that do not wait for the tick."""
 _REPLAY_SHARE = 0.125
 """The least time between two steps that replay readers' backlogs."""
-_MAX_OUTPUT_DELAY_SECONDS = 0.008
 
 
 class NoRuns(RelayMessage, tag="no_runs"):
@@ -187,6 +186,7 @@ class TickSchedule:
         """Call it before long work, which the event loop would otherwise run before the results of the last input."""
         if self.tick_seconds and self.is_expedited and not self._is_proposal_pending:
             self._is_extra_proposal_requested, self._output_due_at = False, None
+            self._next_extra_proposal_at = self._clock.monotonic() + _EXTRA_PROPOSAL_SHARE * self.tick_seconds
             self._propose_entries(True)
             self._start_write()
 
@@ -195,7 +195,7 @@ class TickSchedule:
         if self.is_expedited:
             now = self._clock.monotonic()
             if self._output_due_at is None:
-                self._output_due_at = now + _MAX_OUTPUT_DELAY_SECONDS
+                self._output_due_at = now + _EXTRA_PROPOSAL_SHARE * self.tick_seconds
             elif now > self._output_due_at:
                 self.run_expedited_steps()
 
@@ -294,7 +294,7 @@ class TickSchedule:
 
     def _run_extra_proposal(self) -> None:
         if self._is_extra_proposal_requested and not self._is_proposal_pending:
-            self._is_extra_proposal_requested = False
+            self._is_extra_proposal_requested, self._output_due_at = False, None
             self._propose_entries(True)
             if self.is_expedited:
                 self._start_write()

@@ -160,10 +160,18 @@ class Handoff:
                 self._slot_kept_until = now + _READER_CHANGE_SECONDS
             else:
                 self._has_released_first_slot |= self._primary is None
-        if needs_tokens and self._stream.release_early_runs():
+        if needs_tokens:
+            self._request_tokens(now)
+
+    def _request_tokens(self, now: float) -> None:
+        has_kept_runs = self._stream.holds_early_runs
+        if self._stream.release_early_runs():
             self._context.outbox.request_proposal()
-        elif needs_tokens and self._primary and not self._is_committing:
-            self._primary.send_assign(now)
+        elif self._primary and not self._is_committing:
+            if has_kept_runs:  # The answer to a recent request is still on its way.
+                self._primary.request_resend(now)
+            else:
+                self._primary.send_assign(now)
 
     def set_slot_priority(self, priority: Priority, age_seconds: float, now: float) -> None:
         """`age_seconds` is the time for which the stream has had `priority`, also at earlier leaders."""
