@@ -1,4 +1,4 @@
-"""Keeps a segment open for this process's new streams, and replaces it when it is old or a follower fails."""
+"""Keeps segments open for this process's new streams, and replaces them when they are old or a follower fails."""
 
 from itertools import count
 from math import inf
@@ -26,7 +26,10 @@ class _OpenSegment(NamedTuple):
 
 
 class SegmentAllocator:
-    """One open segment costs the fewest frames, and its takeover is no slower. See journal/two-followers.md."""
+    """A busy process has two open segments, so that each follower would take over half of its streams.
+
+    Both have the same members, so their entries share frames and writes. See journal/takeover-latency.md.
+    """
 
     def __init__(self, table: SegmentTable, info: ProcessInfo, membership: MembershipView) -> None:
         self._table = table
