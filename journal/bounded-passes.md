@@ -16,7 +16,8 @@
 | Periodic checks, handoff deadlines, searches | Only those that are due, within a budget |
 | Streams, after a stall | Gone: [deadlines are in running time](postponed-deadlines.md) |
 | Streams, after a pause | Only those that may take tokens. It must precede the next token, so it has [no budget](bugs/saturation-6-takeover-at-eight-times-the-peak.md). |
-| Streams of a takeover, of a reset link or of a revocation | Still in one pass |
+| Streams of a takeover | [Each with its first message](takeover-latency.md), and the others within a budget |
+| Streams of a reset link or of a revocation | Still in one pass |
 | Streams that may need a standby | Still in one pass, but with no work for a paused one beyond a test |
 
 ## Measurements

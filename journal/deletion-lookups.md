@@ -13,7 +13,7 @@ proof that the holder sees the same as in a run without the deletion. So either 
    - the ledger has said that the stream is not deleted, or
    - a leader has committed an entry, and still has the stream unsettled.
 
-The second keeps resumes independent of the ledger, and is sound only because of rule 1. A request that created its stream needs
+The second keeps resumes independent of the ledger, and is sound only because of rule 1. The entry may be the one with [the reader's first tokens](takeover-latency.md). A request that created its stream needs
 neither, because nothing could delete that stream earlier.
 
 ## Options
