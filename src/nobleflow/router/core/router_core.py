@@ -347,10 +347,7 @@ class RouterCore:
     def handle_urgent_input(self) -> None:
         """Call it after passing on a worker's close, or the frames of an urgent connection, between two ticks."""
         self._registry.parse_reports()
-        if self._ticks.tick_seconds and self._ticks.is_expedited:
-            self._ticks.request_proposal()  # A frame for each returning worker would keep the successor busy.
-        else:
-            self._send_messages()
+        self._send_messages()
 
     def check_timeouts(self) -> None:
         """Call it again after `compute_timer_delay`."""
