@@ -300,6 +300,22 @@ async def test_unacknowledged_probe_is_repeated_in_a_second_segment_and_proves_n
     callback.assert_not_called()
 
 
+async def test_probe_is_repeated_only_after_its_flush_even_if_the_pass_is_long(api: Api, monkeypatch) -> None:
+    with await connect_socket(api, build_request("/v1/chat/completions")) as client_socket:
+        stream = await wait_for_reader(api)
+        (connection,) = api.server.connections
+        queue_lengths = []
+        monkeypatch.setattr(
+            type(connection), "repeat_probe", lambda _: queue_lengths.append(len(connection.transport.write_queue))
+        )
+        drop_incoming_packets(client_socket)
+        stream.readers[0].sink.verify_client(Mock())
+        time.sleep(0.01)
+        await wait_until(lambda: queue_lengths)
+
+    assert queue_lengths == [0]
+
+
 @pytest.mark.parametrize("version", ["1.0", "1.1"])
 async def test_repeated_probes_use_no_byte_of_other_probes_and_keep_the_status_line(api: Api, version: str) -> None:
     request = build_request("/v1/chat/completions", version).replace(b"Host:", b"Connection: close\r\nHost:")

@@ -19,14 +19,14 @@ class ClientVerification:
     def __init__(self, connection: ClientConnection, callback: Callable[[], None], *, counts_response: bool) -> None:
         """`counts_response`: the question is older than the response, so any of its bytes is a proof too."""
         self._connection, self._callback = connection, callback
-        self._timer: asyncio.TimerHandle | None = None
         offset = connection.response_offset if counts_response else None
         written_bytes = connection.transport.count_written_bytes() if offset is None else offset
         has_probe = connection.write_probe()
         self._required_bytes = written_bytes + 1 if has_probe else written_bytes
         self._keepalive_required_after = None if has_probe else connection.loop.time()
         """Set if the status line has no byte left, so that only TCP's next keepalive probe can give the proof."""
-        self._schedule_poll(_MIN_POLL_SECONDS)
+        # This follows the probe's flush. A timer can precede that, and both probes would then share one segment.
+        self._timer: asyncio.Handle | None = connection.loop.call_soon(self._schedule_poll, _MIN_POLL_SECONDS)
 
     def cancel(self) -> None:
         if self._timer:

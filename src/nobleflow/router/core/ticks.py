@@ -192,7 +192,8 @@ class TickSchedule:
 
     def limit_output_delay(self) -> None:
         """Call it after each input. A successor's pass can take 0.1 s, and its output should not wait for the end."""
-        if self.is_expedited:
+        if self.tick_seconds and self.is_expedited:
+            self._start_write()
             now = self._clock.monotonic()
             if self._output_due_at is None:
                 self._output_due_at = now + _EXTRA_PROPOSAL_SHARE * self.tick_seconds
