@@ -153,6 +153,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Baseline and scale runs](scale-runs.md) | The baseline's figures, and the runs of the peak on many machines |
 | [The peak on 16 routers](peak-on-16-routers.md) | The runs of 0.6.0 on many machines, and the question that each answers |
 | [Where the time goes](time-budget.md) | The phases of requests and stalls at the peak, beside their limits, and what the machines do |
+| [The latency of a takeover](takeover-latency.md) | Twenty steps on a saturated successor: fewer steps, shorter passes and two successors |
 | [The work of a large takeover](takeover-work.md) | Retries that fed a saturated successor, and the messages that it no longer gets |
 | [Earlier figures](earlier-figures.md) | The runs of 0.2.0 to 0.4.0, which are the baselines of later work |
 | [The journal at scale](journal-at-scale.md) | Quiet segments, lookups, the rate of a catch-up, and who takes over |
