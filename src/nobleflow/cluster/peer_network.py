@@ -215,6 +215,7 @@ class _InboundLink:
         refusal = self._network.membership.admit_member(hello.sender, is_introduction=hello.receiver_id is None)
         if refusal is None and hello.receiver_id == self._network.process_id:
             self._sender = hello.sender.info.process_id
+            self._link.close_first_at_exit()
             return
         if refusal is not None:
             self._link.send_frame(refusal.encode())

@@ -16,6 +16,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, Protocol, cast
 
@@ -23,7 +24,7 @@ import aiofastnet
 
 from nobleflow.network.addresses import parse_address
 from nobleflow.network.dialing import connect_socket
-from nobleflow.network.listener import LINK_RESERVED_DESCRIPTORS, create_listener
+from nobleflow.network.listener import LINK_RESERVED_DESCRIPTORS, create_listener, duplicate_above_connections
 from nobleflow.protocol.credentials import Secrets
 from nobleflow.protocol.versions import ClusterVersion, VersionRange
 
@@ -97,6 +98,15 @@ class Link(asyncio.BufferedProtocol):
         self._handshake_finished = asyncio.Event()
         self._sent_versions = b""
         self._version_mismatch = ""
+        self._duplicate_descriptor: int | None = None
+
+    def close_first_at_exit(self) -> None:
+        """Linux closes a dead process's sockets from the highest descriptor down, at 30 µs or more for each.
+
+        The peer can thus elect a successor before the clients of this process arrive. See journal/takeover-latency.md.
+        """
+        with suppress(OSError):  # Without a free descriptor, the link closes in its turn.
+            self._duplicate_descriptor = duplicate_above_connections(self._transport.get_extra_info("socket").fileno())
 
     def send_frame(self, payload: bytes | bytearray) -> None:
         """Send `payload`, unless the link is closed. A receiver that leaves the write buffer full loses the link."""
@@ -187,6 +197,8 @@ class Link(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._is_closing = True
+        if self._duplicate_descriptor is not None:
+            os.close(self._duplicate_descriptor)
         self._handshake_timer.cancel()
         self._handshake_finished.set()
         self._options.cluster_version.listeners.pop(self._send_notice, None)

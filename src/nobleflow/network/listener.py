@@ -1,5 +1,6 @@
 """Listening sockets that cannot exhaust the file descriptors of their process."""
 
+import fcntl
 import resource
 import socket
 from typing import Any
@@ -15,6 +16,8 @@ MAX_ACCEPTS_PER_POLL = 64
 
 _CONNECTION_SHARE = 0.8
 """Of the descriptors below a listener's limit. Files and links have some of those too."""
+_HIGH_DESCRIPTOR = 16384
+"""Above the descriptors of a process at the peak's load. The kernel's table takes 8 bytes for each lower one."""
 
 
 class _Listener(socket.socket):
@@ -55,6 +58,12 @@ def fit_connection_limits(*limits: int) -> list[int]:
     """Lower the public ports' limits in proportion, so that a full port evicts before the descriptors run out."""
     share = min(_CONNECTION_SHARE * _get_descriptor_limit(PUBLIC_RESERVED_DESCRIPTORS) / sum(limits), 1.0)
     return [max(int(share * limit), 1) for limit in limits]
+
+
+def duplicate_above_connections(descriptor: int) -> int:
+    """Return a duplicate with a higher number than those of clients and workers. Raises OSError."""
+    lowest_number = min(_get_descriptor_limit(PUBLIC_RESERVED_DESCRIPTORS), _HIGH_DESCRIPTOR)
+    return fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, lowest_number)
 
 
 def _get_descriptor_limit(reserved_descriptors: int) -> int:

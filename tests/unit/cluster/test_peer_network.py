@@ -1,5 +1,6 @@
 import asyncio
 import gc
+import os
 import time
 from collections.abc import AsyncIterator
 from dataclasses import replace
@@ -107,6 +108,21 @@ async def test_broken_link_is_reported_and_reopens(connection: Connection) -> No
     await wait_until(lambda: sender.reset_ids == [receiver.process_id] and sender.network.get_link_count() == 0)
     sender.network.send_frame(receiver.process_id, b"valid")
     await wait_until(lambda: receiver.frames == [(sender.process_id, b"valid")])
+
+
+async def test_accepted_link_has_a_descriptor_above_later_connections_until_it_closes(connection: Connection) -> None:
+    def list_descriptors() -> set[int]:
+        return set(map(int, os.listdir("/proc/self/fd")))
+
+    sender, receiver, _ = connection
+    earlier_descriptors = list_descriptors()
+    sender.network.send_frame(receiver.process_id, b"1")
+    await wait_until(lambda: receiver.frames)
+    highest_descriptor = max(list_descriptors() - earlier_descriptors)
+    assert highest_descriptor >= 512
+
+    sender.network.send_frame(receiver.process_id, b"invalid")
+    await wait_until(lambda: highest_descriptor not in list_descriptors())
 
 
 async def test_refused_connection_is_reported(connection: Connection) -> None:
