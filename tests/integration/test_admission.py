@@ -58,6 +58,7 @@ async def start_full_fleet(start_probe: ProbeFactory) -> Probe:
     return probe
 
 
+@pytest.mark.real_time
 async def test_burst_beyond_the_fleet_is_refused_and_the_slots_of_closed_streams_are_reused(
     start_probe: ProbeFactory,
 ) -> None:
@@ -70,6 +71,7 @@ async def test_burst_beyond_the_fleet_is_refused_and_the_slots_of_closed_streams
         assert await send_request(probe, index, 20_000, until=b"event: tokens") == "tokens"
 
 
+@pytest.mark.real_time
 @pytest.mark.parametrize(("flood_balance", "refusal"), [(0, "402"), (10_000_000, "429")])
 async def test_flooding_wallet_does_not_shut_out_another(
     start_probe: ProbeFactory, flood_balance: int, refusal: str
@@ -139,8 +141,9 @@ async def test_wallet_is_refused_while_its_unread_prompts_exceed_the_quota(start
     await asyncio.sleep(0.5)
 
     assert [await send_request(item, 0, 1) for item in (probe, other_probe)] == ["429", "done"]
+    stored_count = (await probe.inspect_stream(streams[0].receipt))["token_count"]
     resumed_stream = probe.resume_stream(streams[0].receipt)
-    await resumed_stream.wait_for_new_tokens()
+    await resumed_stream.wait_for_new_tokens(stored_count + 10)  # Stored tokens precede the reader's verification.
     assert await send_request(probe, 0, 1) == "done"
     await resumed_stream.disconnect()
     await asyncio.sleep(0.5)
