@@ -12,6 +12,7 @@ Pauses of 0.5 s failed none of 1,800 unit tests with real sockets, and one of 1,
 | Two in `test_proxies.py`, seen once | They replaced `:443` in HAProxy's configuration, also within a router's ephemeral port such as 44377. | They replace `bind :443`. |
 | `test_wallet_is_refused_while_its_unread_prompts_exceed_the_quota`, once with paused routers | It took stored tokens as proof that its reader counts. They are sent before the router has verified the reader. | It waits for ten new tokens. |
 | The burst and the flood in `test_admission.py`, once each with paused routers | They count refusals exactly. A router that stalls has stale loads or seems to reach its CPU limit. | They run in the real-time step. |
+| `test_benchmark_fails_routers_that_hold_the_newest_token_back`, once with paused routers | Presumably the stalls made backlogs, whose seconds the checker ignores. | It runs in the real-time step. |
 | Any with a short timeout (not seen) | A full garbage collection of the collected modules takes 0.4 s of CPU time. | They are frozen after the collection of the tests. |
 | Any that compares `caplog` exactly (not seen) | asyncio logs an error when it finalizes an earlier test's failed future. | A collection precedes those tests. |
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import aiohttp
+import pytest
 from aiohttp import web
 
 from nobleflow.localcluster.node_factory import build_command
@@ -74,6 +75,7 @@ async def forward_request(session, router_url, request):
         return response
 
 
+@pytest.mark.real_time
 async def test_benchmark_fails_routers_that_hold_the_newest_token_back(start_cluster, allocate_port, tmp_path):
     cluster = await start_cluster(worker_count=0)
     description = json.loads(cluster.cluster_file.read_text())
