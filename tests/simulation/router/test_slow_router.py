@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.cluster import slowness
 from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
+from nobleflow.scheduling.trust.history import MIN_IDLE_CONNECTION_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.slow_routers import start_lasting_fault
 from tests.support.simulation.router_scenarios import start_stream
@@ -100,6 +101,22 @@ def test_lossy_router_stays_slow_without_load_and_gets_workers_again_after_its_r
 
     cluster.run_until(lambda: not list_slow_routers(cluster), 60)
     cluster.run_until(slow_router.processes[0].core.get_worker_sessions, 30)
+
+
+@pytest.mark.parametrize("was_told_to_move", [False, True])
+def test_worker_that_vanishes_after_a_move_request_does_not_count_as_lost(was_told_to_move):
+    cluster = SimulatedCluster().start()
+    worker = cluster.add_worker(router=cluster.routers[0])
+    cluster.advance_time(MIN_IDLE_CONNECTION_SECONDS + 2)
+    process = cluster.routers[0].processes[0]
+    session = process.core.get_worker_sessions()[worker.worker_id]
+    if was_told_to_move:
+        process.core._registry.move_worker(session, cluster.routers[1].url, process.machine.monotonic())
+
+    worker.drop()
+    cluster.advance_time(1)
+
+    assert (session.pool.get_load(process.machine.monotonic()).loss_score == 0) == was_told_to_move
 
 
 def test_no_router_is_slow_while_all_stutter():

@@ -193,7 +193,7 @@ class WorkerRegistry:
             session.cache.close(self._context.clock.monotonic())
         session.pool.remove_worker(session.worker)
         if not keeps_jobs and not self.slots.is_draining:
-            session.pool.record_loss(session.worker, self._context.clock.monotonic())
+            _record_loss(session, self._context.clock.monotonic())
         del self.sessions[session.worker.worker_id]
         self._guests.remove_session(session)
         session.worker.detach_row(self._context.ingress.workers.release_row(session.worker.row))
@@ -365,7 +365,7 @@ class WorkerRegistry:
         if row.is_silent and read_at - row.heard_at > _DISCONNECT_SILENCE_SECONDS:
             self.close_session(session, keeps_jobs=False)
         elif row.is_silent and read_at - row.heard_at > SILENT_LOSS_SECONDS:
-            session.pool.record_loss(session.worker, now)
+            _record_loss(session, now)
 
     # Timers.
 
@@ -426,3 +426,9 @@ class WorkerRegistry:
             session.jobs.send_report(job, now)
         if job.lease.source_id is None and job.is_prepared:
             self._evacuation.check_search(job, now)
+
+
+def _record_loss(session: WorkerSession, now: float) -> None:
+    """A worker that was told to move has probably done so. A lossy link may drop its `Moved`, or its last reports."""
+    if not session.move_count or now > session.next_move_at + _DISCONNECT_SILENCE_SECONDS:
+        session.pool.record_loss(session.worker, now)
