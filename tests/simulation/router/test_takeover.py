@@ -251,6 +251,24 @@ def test_tokens_that_were_proposed_before_a_subscription_do_not_confirm_the_lead
     assert len(client.token_ids) > token_count
 
 
+def test_resume_that_a_leader_without_a_quorum_refuses_is_not_charged(scenario):
+    cluster, client = scenario.cluster, scenario.clients[0]
+    client.disconnect()
+    cluster.advance_time(1)
+    token_count = cluster.query_stream(client.receipt).token_count
+    for process in (scenario.successor, scenario.follower):
+        process.router.pause()
+
+    request = client.request.encode_read(client.receipt, len(client.token_ids) - 1)
+    response = Response(scenario.leader, request, handle_update=lambda _: None)
+    cluster.run_until(lambda: response.status)
+    for process in (scenario.successor, scenario.follower):
+        process.router.resume()
+    cluster.advance_time(3)
+
+    assert (response.status, cluster.query_stream(client.receipt).token_count) == (503, token_count)
+
+
 def test_busy_leader_does_not_serve_a_deleted_stream(scenario):
     cluster, deleted = scenario.cluster, scenario.open_stream(5, api="responses")
     cluster.run_until(lambda: deleted.is_finished)

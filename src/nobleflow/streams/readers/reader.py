@@ -225,7 +225,9 @@ class Reader:
         if self.check_deletion and update.info and update.info.receipt == self._receipt and not is_withdrawn:
             self._held_update = update
             self._start_deletion_check(update.info.wallet_id, None if update.end else source_id)
-            if self._held_update is update and update.challenge is not None:
+            # Only a busy leader's check does not need its quorum. Without one, a proof would charge a refused request.
+            is_busy = self._context.outbox.leader_hints.is_busy(source_id, now)
+            if is_busy and self._held_update is update and update.challenge is not None:
                 self._verify_during_check(update, update.info.wallet_id)
         elif self._held_update and update.is_confirmed:
             self._finish_deletion_check(None)

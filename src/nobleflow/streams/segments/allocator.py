@@ -66,8 +66,9 @@ class SegmentAllocator:
             self._next_review_at = now + _FOLLOWER_REVIEW_SECONDS
             peers = select_followers(self._info, self._membership.list_peers(), self._is_peer_healthy)
             self._followers = peers and (_build_member(peers[0]), _build_member(peers[1]))
-        if (opened := next(iter(self._opened.values()), None)) and (
+        if any(
             now >= opened.opened_at + self._compute_duration() or opened.followers != set(self._followers or ())
+            for opened in self._opened.values()
         ):
             self.seal_segment()
 
