@@ -64,6 +64,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Delayed ACKs](delayed-acks.md) | Verifying a reader without waiting 40 ms |
 | [Token ids](token-ids.md) | Workers send no text, and what the router checks instead |
 | [CPU per request](cpu-per-request.md) | The request path on cold caches: what each change gained, and what remains |
+| [CPU after the fixes](cpu-after-the-fixes.md) | What the fixes since 0.6.0 cost for each token, and why nothing was removed |
 | [Steps of a request](request-steps.md) | Removing whole steps, which saved a seventh and not half |
 | [Deferred proofs](deferred-proofs.md) | Verifying a new caller once, at its first token |
 | [Reconnect storms](reconnect-storms.md) | The order of recovery after a restart of all routers |

@@ -28,14 +28,26 @@ makes each client hedge, which doubles it. Of 1,439 attempts sent 2 to 5 s after
 although reading took a quarter of the CPU. By reading, the oldest connections are served just before their clients give
 up, and that work counts as a flood, which disables the newest-first order and `BACKLOG_FACTOR`.
 
-## Proposed fix
+A trace showed two further causes. On a contended CPU the queue got only a part of its share, because its batches
+compared elapsed time with CPU time. And the routers kept accepting new streams for 2 to 3 s after the crash.
 
-Bound the queue's length and reset the excess at once. Serve the newest first as soon as the wait exceeds the clients'
-hedge delay. Let a resume be recognized or made cheap before the handshake, as by TLS resumption or a port of its own.
-No fix has been tried.
+## Partial fix
+
+Both of those are fixed: the queue keeps its share, and for 10 s after a failover, new streams get 429 while a
+connection has waited for 0.4 s. That costs more refusals near saturation.
+[The design entry](../returning-connections.md) has the runs, and the attempts that failed: longer batches, shorter
+batches and session tickets.
+
+It stays open. Among three routers at over three quarters of their CPU, the p99 was still 2 to 10 s, with up to 31 late
+keepalives, and 16 s with 263 in a slower run. The find's script passed with its load on one core: at a density of 0.7 with a p99 of
+1.4 s, but also before the fix at 0.65, with 2.2 s. A tick that yields to the queue is the next thing to try. The case of short answers
+at three times the capacity was not run again: a 429 needs a handshake, and those alone would exceed the CPU.
 
 ## Test
 
 Expected to fail, in `tests/known_issues/test_saturation_issues.py`:
 `test_saturation_3_backlog_serves_a_connection_before_its_client_hedges`. It passes if the arrivals do not exceed the
 service rate. It shows only the queue's order. The stall itself needs real processes at saturation.
+
+The fixed parts have `test_queue_keeps_its_share_of_a_contended_cpu` in `tests/unit/connections/test_work_accounting.py`,
+and `tests/simulation/admission/test_resume_priority.py`.
