@@ -5,6 +5,7 @@ In each round a process sends every heartbeat that it knows to one of its four t
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
+from math import inf
 from random import Random
 from typing import Protocol
 
@@ -39,6 +40,8 @@ PROBES_PER_ADDRESS = 2
 FORGOTTEN_PROBE_INTERVAL_SECONDS = 5.0
 """How often the whole cluster contacts each router that it forgot without its retirement."""
 MAX_FORGOTTEN_ROUTER_COUNT = 256
+MIN_SLOW_DISK_SECONDS = 3.0
+"""A disk that hangs also looks slow at first, but for less long. It must not lengthen the wait for a commit."""
 QUERY_TIMEOUT_SHARE = 0.6
 """Of the failure timeout. Neighbors are asked for heartbeats that are older, because the gossip's links may be cut."""
 RECORDS_PER_MESSAGE = 128
@@ -94,6 +97,7 @@ class Membership(MemberView):
         self._saved_addresses = forgotten_addresses or {}
         self._forgotten_addresses = dict(self._saved_addresses)
         """By router id. They may be on the other side of a long partition."""
+        self._slow_disk_since = inf
         self.congestion = CongestionMonitor(info.process_id)
         self.balancer = LoadBalancer(info, self, random)
         self.slowness = SlownessMonitor(info, self)
@@ -189,7 +193,11 @@ class Membership(MemberView):
         congestion.outage_detector.stream_count = load.stream_count
         congestion.slow_ids = self._slow_ids = set(self._table.list_slow_ids())
         is_disk_tolerated = load.has_slow_disk and load.accepts_segments
-        congestion.expects_slow_commits = is_disk_tolerated or self._table.has_tolerated_slow_disk()
+        if not (is_disk_tolerated or self._table.has_tolerated_slow_disk()):
+            self._slow_disk_since = inf
+        else:
+            self._slow_disk_since = min(self._slow_disk_since, now)
+        congestion.expects_slow_commits = now - self._slow_disk_since >= MIN_SLOW_DISK_SECONDS
         self.slowness.review_scores(load.stream_count, now)
 
     def _has_timed_out(self, process_id: ProcessId, now: float) -> bool:
