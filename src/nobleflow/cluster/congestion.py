@@ -154,11 +154,17 @@ class CongestionMonitor:
             link.stalled_at = now
 
     def _raise_peer_factor(self, sender_id: ProcessId, factor: float, now: float) -> None:
-        """A second router's late frames show a congestion, which the links that have lost nothing yet must expect."""
+        """A second router's late frames show a congestion, which the links that have lost nothing yet must expect.
+
+        Among three routers one suffices, because it is a member of every segment.
+        """
         self._peer_factors[sender_id] = max(self._peer_factors.get(sender_id, 1.0), factor)
-        if sender_id not in self.slow_ids and any(
+        if sender_id in self.slow_ids:
+            return
+        has_second_router = any(
             not (key in self.slow_ids or is_same_router(key, sender_id)) for key in self._peer_factors
-        ):
+        )
+        if has_second_router or count_routers([self._local_id, *self._list_recent_ids(now)]) < ROUTERS_PER_SLOW_ROUTER:
             self.timeout_factor, self._shared_late_at = max(self.timeout_factor, factor), now
 
     def record_arrival(self, opener_id: ProcessId, now: float) -> None:
@@ -210,9 +216,11 @@ class CongestionMonitor:
         }
 
     def _are_most_routers_slow(self, now: float) -> bool:
-        recent_ids = [key for key, link in self._links.items() if link.received_at > now - _RECENT_SECONDS]
         slow_ids = [key for key, link in self._links.items() if link.stalled_at > now - _RECENT_SECONDS]
-        return 2 * count_routers(slow_ids) > count_routers(recent_ids)
+        return 2 * count_routers(slow_ids) > count_routers(self._list_recent_ids(now))
+
+    def _list_recent_ids(self, now: float) -> list[ProcessId]:
+        return [key for key, link in self._links.items() if link.received_at > now - _RECENT_SECONDS]
 
 
 def _decay_factor(factor: float, late_review_count: float, elapsed_seconds: float) -> float:

@@ -43,6 +43,10 @@ class Outbox:
         return self._congestion.timeout_factor
 
     @property
+    def max_timeout_factor(self) -> float:
+        return self._congestion.max_timeout_factor
+
+    @property
     def expects_slow_commits(self) -> bool:
         return self._congestion.expects_slow_commits
 
@@ -64,6 +68,12 @@ class Outbox:
     def find_members(self, receipt: str) -> Sequence[ProcessId]:
         """Return the processes that hold the stream. The answer can be outdated, and improves with repetition."""
         return self.find_segment_members(parse_receipt(receipt).segment_id)
+
+    def get_member_timeout_factor(self, segment_id: SegmentId | None) -> float:
+        """Return the factor for a wait for any member of that segment."""
+        if segment_id is None or self.max_timeout_factor == self.timeout_factor:
+            return self.timeout_factor
+        return self.get_timeout_factor(self.find_segment_members(segment_id))
 
     def send_to_members(self, receipt: str, message: Struct) -> None:
         for process_id in self.find_members(receipt):

@@ -84,3 +84,15 @@ def test_late_timers_raise_the_own_score_except_during_a_takeover(has_taken_over
         receiver.monitor.record_timer_lag(0.3, receiver.now)
         receiver.receive_frames(0.5)
     assert receiver.monitor.compute_own_score() == 0 if has_taken_over else receiver.monitor.compute_own_score() > 3
+
+
+@pytest.mark.parametrize(("peer_count", "is_shared"), [(1, True), (2, True), (3, False)])
+def test_one_late_router_raises_all_timeouts_if_it_is_a_member_of_every_segment(peer_count, is_shared):
+    receiver = Receiver()
+    now = receiver.now + 5  # The other routers have been silent since.
+    for peer_id in PEER_IDS[1:peer_count]:
+        receiver.monitor.record_frame(peer_id, 1, now - 1000, now, now)
+
+    receiver.monitor.record_frame(PEER_IDS[0], 1, now - 1001, now, now)
+
+    assert (receiver.monitor.timeout_factor > 1) == is_shared

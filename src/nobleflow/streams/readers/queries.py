@@ -105,7 +105,7 @@ class QueryTable:
             query.callback(outcome, source_id)
 
     def check_timeouts(self, now: float) -> None:
-        search_seconds = min(SEARCH_TIMEOUT_SECONDS * self._outbox.timeout_factor, _MAX_QUERY_SECONDS)
+        search_seconds = min(SEARCH_TIMEOUT_SECONDS * self._outbox.max_timeout_factor, _MAX_QUERY_SECONDS)
         if self._outbox.expects_slow_commits:  # A leader confirms its leadership by a commit.
             search_seconds = _MAX_QUERY_SECONDS
         for query in list(self._queries.values()):

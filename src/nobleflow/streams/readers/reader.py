@@ -380,7 +380,7 @@ class Reader:
 
     def renew_lease(self, now: float) -> None:
         assert self.lease is not None
-        timeout_seconds = SEARCH_TIMEOUT_SECONDS * self._context.outbox.timeout_factor
+        timeout_seconds = SEARCH_TIMEOUT_SECONDS * self._context.outbox.get_member_timeout_factor(self.lease.segment_id)
         if self.lease.get_search_seconds(now) > timeout_seconds or (self._is_cut_off() and self.is_started):
             self._send_to_other_router()
         elif not self._context.leases.skip_renewal(self.lease, now):
@@ -397,7 +397,7 @@ class Reader:
         While messages are late, lost probes suggest congestion, to which each reconnection would add.
         """
         assert self.lease is not None
-        if self._context.outbox.timeout_factor > _CONGESTED_TIMEOUT_FACTOR:
+        if self._context.outbox.get_member_timeout_factor(self.lease.segment_id) > _CONGESTED_TIMEOUT_FACTOR:
             return False
         is_cut_off = self.lease.source_id is None and self._context.reachability.is_cut_off(self._receipt)
         return is_cut_off and self.sink.is_resumable
