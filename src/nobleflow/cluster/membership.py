@@ -42,6 +42,8 @@ FORGOTTEN_PROBE_INTERVAL_SECONDS = 5.0
 MAX_FORGOTTEN_ROUTER_COUNT = 256
 MIN_SLOW_DISK_SECONDS = 3.0
 """A disk that hangs also looks slow at first, but for less long. It must not lengthen the wait for a commit."""
+SLOW_DISK_MEMORY_SECONDS = 9.0
+"""A slow disk also looks hung, during a batch with several syncs. That is when the longer wait is needed."""
 QUERY_TIMEOUT_SHARE = 0.6
 """Of the failure timeout. Neighbors are asked for heartbeats that are older, because the gossip's links may be cut."""
 RECORDS_PER_MESSAGE = 128
@@ -97,7 +99,7 @@ class Membership(MemberView):
         self._saved_addresses = forgotten_addresses or {}
         self._forgotten_addresses = dict(self._saved_addresses)
         """By router id. They may be on the other side of a long partition."""
-        self._slow_disk_since = inf
+        self._slow_disk_since, self._slow_commits_until = inf, -inf
         self.congestion = CongestionMonitor(info.process_id)
         self.balancer = LoadBalancer(info, self, random)
         self.slowness = SlownessMonitor(info, self)
@@ -193,11 +195,13 @@ class Membership(MemberView):
         congestion.outage_detector.stream_count = load.stream_count
         congestion.slow_ids = self._slow_ids = set(self._table.list_slow_ids())
         is_disk_tolerated = load.has_slow_disk and load.accepts_segments
-        if not (is_disk_tolerated or self._table.has_tolerated_slow_disk()):
-            self._slow_disk_since = inf
-        else:
+        if is_disk_tolerated or self._table.has_tolerated_slow_disk():
             self._slow_disk_since = min(self._slow_disk_since, now)
-        congestion.expects_slow_commits = now - self._slow_disk_since >= MIN_SLOW_DISK_SECONDS
+            if now - self._slow_disk_since >= MIN_SLOW_DISK_SECONDS:
+                self._slow_commits_until = now + SLOW_DISK_MEMORY_SECONDS
+        elif now > self._slow_commits_until:
+            self._slow_disk_since = inf
+        congestion.expects_slow_commits = now < self._slow_commits_until
         self.slowness.review_scores(load.stream_count, now)
 
     def _has_timed_out(self, process_id: ProcessId, now: float) -> bool:

@@ -1,5 +1,7 @@
 """A router that is slower than the others ends up with nothing on which their streams depend."""
 
+from itertools import cycle
+
 import pytest
 
 from nobleflow.cluster import slowness
@@ -129,12 +131,17 @@ def test_no_router_is_slow_while_all_stutter():
         assert not list_slow_routers(cluster)
 
 
-def test_stream_flows_and_resumes_while_every_write_takes_1_7_seconds(monkeypatch, caplog):
+@pytest.mark.parametrize("sync_count", [1, 3])
+def test_stream_flows_and_resumes_while_every_write_takes_1_7_seconds(monkeypatch, caplog, sync_count):
+    """Every eighth batch has `sync_count` syncs, like one that starts a file."""
+
     def delay_writes(process):
-        call_later = process.machine.call_later
+        call_later, durations = process.machine.call_later, cycle([1.7] * 7 + [1.7 * sync_count])
 
         def schedule_call(seconds, callback, *arguments):
-            return call_later(1.7 if callback == process._complete_storage else seconds, callback, *arguments)
+            if callback == process._complete_storage:
+                seconds = next(durations) if arguments == ("log",) else 1.7
+            return call_later(seconds, callback, *arguments)
 
         monkeypatch.setattr(process.machine, "call_later", schedule_call)
 
