@@ -102,17 +102,23 @@ class PeerNetwork:
 
     async def _maintain_link(self, info: ProcessInfo, outbound: "_OutboundLink") -> None:
         key = _get_link_key(info)
+
+        def report_reset() -> None:
+            if self._is_present_boot(info):
+                self.observer.handle_link_reset(info.process_id)
+
+        outbound.report_reset = report_reset
         with suppress(OSError, ConfigError):
             await outbound.connect(info.peer_address)
             while not await outbound.wait_for_close(IDLE_TIMEOUT_SECONDS):
                 if not (outbound.was_used or self._should_keep_link(info)):
                     del self._outbound_links[key]
+                    outbound.report_reset = None
                     outbound.close()
                     return
                 outbound.was_used = False
         outbound.close()
-        if self._is_present_boot(info):
-            asyncio.get_running_loop().call_soon(self.observer.handle_link_reset, info.process_id)
+        asyncio.get_running_loop().call_soon(outbound.handle_close)  # The link may never have opened.
         # Frames are dropped during the delay, which limits the rate of attempts.
         await asyncio.sleep(RECONNECT_DELAY_SECONDS)
         del self._outbound_links[key]
@@ -156,6 +162,7 @@ class _OutboundLink:
     def __init__(self, network: PeerNetwork, receiver_id: ProcessId | None, options: LinkOptions) -> None:
         self.was_used = False
         self.refusal = ""
+        self.report_reset: Callable[[], None] | None = None
         self._network = network
         self._receiver_id = receiver_id
         self._options = options
@@ -193,7 +200,11 @@ class _OutboundLink:
         self.refusal = payload.decode(errors="replace")
 
     def handle_close(self) -> None:
+        """The task that waits for this would report it two passes of the event loop later, and delay an election."""
         self._closed.set()
+        report_reset, self.report_reset = self.report_reset, None
+        if report_reset:
+            report_reset()
 
 
 class _InboundLink:
