@@ -10,7 +10,8 @@ segment was taken over, the throughput fell from 115,000 tokens a second to abou
 **Cause.** It is known only in part. The takeover starts 5,250 leaders in one pass of 1.05 s, and so long a pause verifies all readers again. Afterwards both
 processes had passes of 0.1 to 0.6 s. Each pass of over 0.1 s asks the kernel about every local reader, which took 16% of the time. Writes to sockets took 23%.
 
-**Fix.** None was tried. A segment answers for all its streams from the moment it leads, and the check of readers must precede the next token, so neither
-loop can simply continue in a later pass.
+**Fix.** The takeover now [starts its leaders on demand](../takeover-latency.md). **That was not enough:** in one run with 15,300 streams, the throughput fell to 13,000 tokens a second for 5 s,
+recovered for 10 s, and then stayed near 0 for the remaining 20 s. The check of readers must precede the next token, so it cannot continue in a later pass. One `epoll_wait` could replace
+its system calls, which was not tried.
 
-**Test.** `test_saturation_6_takeover_is_spread_over_several_passes`, expected to fail.
+**Test.** `test_saturation_6_late_pass_takes_no_system_call_for_each_reader`, expected to fail. It shows one cause, and not the collapse.

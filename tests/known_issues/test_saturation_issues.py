@@ -8,6 +8,8 @@ from nobleflow.connections.read_queue import ReadQueue
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.client_sockets import ClientTransport
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.cluster.slow_routers import delay_writes
+from tests.support.simulation.router_scenarios import start_stream
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="saturation-3: the oldest is first until one has expired")
@@ -45,3 +47,17 @@ def test_saturation_6_late_pass_takes_no_system_call_for_each_reader(monkeypatch
         assert not any(client.is_finished for client in clients)
 
     assert len(checked_transports) < len(clients)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slowness-2: a slow disk first looks like a hung one")
+def test_slowness_2_leader_keeps_its_streams_when_slow_disks_begin_with_a_long_batch(monkeypatch, caplog):
+    caplog.set_level("INFO")
+    cluster, client, _ = start_stream(3)
+    token_count = len(client.token_ids)
+    for process in cluster.list_processes():
+        delay_writes(monkeypatch, process, [5.1] + [1.7] * 30)
+    cluster.advance_time(10)
+    with check_setup():
+        assert token_count > 0
+
+    assert "segment cannot commit" not in caplog.text

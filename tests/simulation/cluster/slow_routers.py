@@ -1,5 +1,7 @@
 """Routers that get little CPU time: they never stall for long, but every step takes an iteration of a slow loop."""
 
+from itertools import cycle
+
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import Machine
 from tests.simulation.cluster.lossy_machines import LossyMachine
@@ -66,3 +68,15 @@ class SlowCluster(SimulatedCluster):
 
         network.send = send_delayed_frame
         self.events.schedule(duration_seconds, delattr, network, "send")
+
+
+def delay_writes(monkeypatch, process, log_write_seconds):
+    """The log's writes take the given durations in turn, and all others the shortest."""
+    call_later, durations = process.machine.call_later, cycle(log_write_seconds)
+
+    def schedule_call(seconds, callback, *arguments):
+        if callback == process._complete_storage:
+            seconds = next(durations) if arguments == ("log",) else min(log_write_seconds)
+        return call_later(seconds, callback, *arguments)
+
+    monkeypatch.setattr(process.machine, "call_later", schedule_call)

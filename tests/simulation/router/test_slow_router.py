@@ -1,14 +1,12 @@
 """A router that is slower than the others ends up with nothing on which their streams depend."""
 
-from itertools import cycle
-
 import pytest
 
 from nobleflow.cluster import slowness
 from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
 from nobleflow.scheduling.trust.history import MIN_IDLE_CONNECTION_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
-from tests.simulation.cluster.slow_routers import start_lasting_fault
+from tests.simulation.cluster.slow_routers import delay_writes, start_lasting_fault
 from tests.support.simulation.router_scenarios import start_stream
 
 
@@ -134,21 +132,10 @@ def test_no_router_is_slow_while_all_stutter():
 @pytest.mark.parametrize("sync_count", [1, 3])
 def test_stream_flows_and_resumes_while_every_write_takes_1_7_seconds(monkeypatch, caplog, sync_count):
     """Every eighth batch has `sync_count` syncs, like one that starts a file."""
-
-    def delay_writes(process):
-        call_later, durations = process.machine.call_later, cycle([1.7] * 7 + [1.7 * sync_count])
-
-        def schedule_call(seconds, callback, *arguments):
-            if callback == process._complete_storage:
-                seconds = next(durations) if arguments == ("log",) else 1.7
-            return call_later(seconds, callback, *arguments)
-
-        monkeypatch.setattr(process.machine, "call_later", schedule_call)
-
     caplog.set_level("INFO")
     cluster, client, (leader, _, _) = start_stream(3)
     for process in cluster.list_processes():
-        delay_writes(process)
+        delay_writes(monkeypatch, process, [1.7] * 7 + [1.7 * sync_count])
     cluster.advance_time(2)
     client.disconnect()
     cluster.advance_time(2)
