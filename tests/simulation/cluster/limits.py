@@ -30,7 +30,6 @@ _ALTERNATIVES = [
             "router.core.load._IDLE_STREAM_COUNT": 0,
             "router.core.load._BUSY_STREAM_COUNT": 3,
             "router.core.load._LOADED_STREAM_COUNT": 2,
-            "streams.segments.allocator.BUSY_STREAM_COUNT": 1,
             "streams.segments.table._TAKEOVER_SECONDS_PER_STREAM": 0.1,
         },
     ],

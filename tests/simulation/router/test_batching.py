@@ -133,8 +133,8 @@ def test_busy_process_reviews_its_streams_four_times_a_second(busy_cluster, monk
     assert round(len(review_times) / len(busy_cluster.routers) / 10) == 4
 
 
-@pytest.mark.parametrize(("busy_stream_count", "is_kept_open"), [(4, True), (100, False)])
-def test_busy_leader_keeps_its_segment_open_twice_as_long(monkeypatch, busy_stream_count, is_kept_open):
+@pytest.mark.parametrize(("busy_stream_count", "expected_segment_count"), [(4, 1), (100, 2)])
+def test_busy_leader_keeps_its_segment_open_twice_as_long(monkeypatch, busy_stream_count, expected_segment_count):
     monkeypatch.setattr(segment_allocator, "BUSY_STREAM_COUNT", busy_stream_count)
     cluster = SimulatedCluster(router_count=5, config=CoreConfig(segment_duration_seconds=2)).start()
     for _ in range(8):
@@ -146,8 +146,7 @@ def test_busy_leader_keeps_its_segment_open_twice_as_long(monkeypatch, busy_stre
         cluster.advance_time(3)
         return {parse_receipt(client.receipt).segment_id for client in clients}
 
-    [segment_id] = open_streams()
-    assert (segment_id in open_streams()) == is_kept_open
+    assert len(open_streams() | open_streams()) == expected_segment_count
 
 
 def test_follower_applies_entries_between_ticks_and_not_before_its_log_write(busy_cluster, monkeypatch):

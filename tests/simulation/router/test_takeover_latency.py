@@ -9,7 +9,6 @@ from nobleflow.router.core import router_core
 from nobleflow.router.core.pass_budget import PASS_BUDGET_SECONDS
 from nobleflow.scheduling.handoff.job_proxy import JobProxy
 from nobleflow.streams.leader.stream_leader import StreamLeader
-from nobleflow.streams.segments import allocator
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.events import Machine
 
@@ -108,19 +107,6 @@ def test_failover_waits_for_no_tick(delay_seconds):
     cluster.run_until(lambda: len(client.token_ids) > token_count, step_seconds=0.001)
 
     assert cluster.events.now - killed_at < 0.09
-
-
-@pytest.mark.parametrize(("busy_stream_count", "expected_counts"), [(0, [0, 4, 4]), (100, [0, 0, 8])])
-def test_both_followers_of_a_busy_process_take_over_half(monkeypatch, busy_stream_count, expected_counts):
-    monkeypatch.setattr(allocator, "BUSY_STREAM_COUNT", busy_stream_count)
-    cluster, clients = start_streams(8)
-    kill_leader(cluster, clients)
-    cluster.advance_time(0.1)
-
-    assert sorted(process.core.get_load().stream_count for process in cluster.list_processes()) == expected_counts
-    for client in clients:
-        client.connect(cluster.routers[2])
-    finish_streams(cluster, clients)
 
 
 def test_takeover_starts_its_leaders_in_several_passes(monkeypatch):

@@ -15,8 +15,8 @@ _SUSPECTED_TIMEOUT_SHARE = 0.4
 """Of the election timeout: two missed heartbeats. See journal/takeover-work.md."""
 _MIN_RANKED_BUSY_RATIO = 0.5
 """Processes below it all have enough CPU time for a takeover."""
-_BUSY_RATIO_PER_INDEX = 0.2
-"""A later member must be less busy by this much, because the members' order divides a process's segments."""
+_BUSY_RATIO_PER_INDEX = 0.08
+"""A later member must be less busy by this much, because the members' order spreads a router's segments."""
 
 
 class Election:

@@ -1,4 +1,4 @@
-"""Keeps segments open for this process's new streams, and replaces them when they are old or a follower fails."""
+"""Keeps a segment open for this process's new streams, and replaces it when it is old or a follower fails."""
 
 from itertools import count
 from math import inf
@@ -26,19 +26,14 @@ class _OpenSegment(NamedTuple):
 
 
 class SegmentAllocator:
-    """A busy process has two open segments, so that each follower would take over half of its streams.
-
-    Both have the same members, so their entries share frames and writes. See journal/takeover-latency.md.
-    """
+    """One open segment costs the fewest frames, and its takeover is no slower. See journal/two-followers.md."""
 
     def __init__(self, table: SegmentTable, info: ProcessInfo, membership: MembershipView) -> None:
         self._table = table
         self._info = info
         self._membership = membership
         self._followers: tuple[Member, Member] | None = None
-        self._opened: dict[int, _OpenSegment] = {}
-        """By the index in `_followers` of the one that would take it over."""
-        self._successor_index = 0
+        self._opened: _OpenSegment | None = None
         self._next_review_at = -inf
 
     @property
@@ -47,9 +42,8 @@ class SegmentAllocator:
 
     def allocate_receipt(self, wallet_id: str, now: float) -> tuple[Segment, Intent]:
         """Return a new stream's segment and its INTENT, which is not proposed yet. Requires `has_quorum`."""
-        index = self._successor_index = (self._successor_index + 1) % self._count_successors()
-        if (opened := self._opened.get(index)) is None or not opened.segment.accepts_streams:
-            opened = self._opened[index] = self._open_segment(index, now)
+        if (opened := self._opened) is None or not opened.segment.accepts_streams:
+            opened = self._opened = self._open_segment(now)
         segment, stream_index = opened.segment, next(opened.stream_indexes)
         segment.count_allocated_receipt(1)
         if stream_index == MAX_STREAMS_PER_SEGMENT - 1:
@@ -57,18 +51,17 @@ class SegmentAllocator:
         return segment, Intent(stream_index, build_receipt(segment.segment_id, stream_index, wallet_id), wallet_id)
 
     def seal_segment(self) -> None:
-        for opened in self._opened.values():
-            opened.segment.stop_accepting_streams()
-        self._opened.clear()
+        if self._opened:
+            self._opened.segment.stop_accepting_streams()
+            self._opened = None
 
     def check_followers(self, now: float) -> None:
         if not self._followers or now >= self._next_review_at or not any(map(self._is_member_healthy, self._followers)):
             self._next_review_at = now + _FOLLOWER_REVIEW_SECONDS
             peers = select_followers(self._info, self._membership.list_peers(), self._is_peer_healthy)
             self._followers = peers and (_build_member(peers[0]), _build_member(peers[1]))
-        if any(
+        if (opened := self._opened) and (
             now >= opened.opened_at + self._compute_duration() or opened.followers != set(self._followers or ())
-            for opened in self._opened.values()
         ):
             self.seal_segment()
 
@@ -81,13 +74,9 @@ class SegmentAllocator:
         factor = 2 if len(context.streams) >= BUSY_STREAM_COUNT else 1
         return min(factor * context.config.segment_duration_seconds, MAX_SEGMENT_DURATION_SECONDS)
 
-    def _count_successors(self) -> int:
-        is_busy = len(self._table.context.streams) >= BUSY_STREAM_COUNT
-        return 2 if is_busy and self._followers and all(map(self._is_member_healthy, self._followers)) else 1
-
-    def _open_segment(self, successor_index: int, now: float) -> _OpenSegment:
-        assert self._followers is not None, "a segment needs a quorum"
-        followers = self._followers[successor_index], self._followers[1 - successor_index]
+    def _open_segment(self, now: float) -> _OpenSegment:
+        followers = self._followers
+        assert followers is not None, "a segment needs a quorum"
         unix_time = self._table.context.ledger.get_receipt_time()
         third = self._membership.get_peer(followers[1].process_id)
         has_vacancy = third is None or third.is_retired or has_been_absent(third, now, VACATE_AFTER_SECONDS)

@@ -39,8 +39,8 @@ from nobleflow.streams.state import StreamState, apply_records, decode_archived_
 logger = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 256 << 10
-_TAKEOVER_SECONDS_PER_STREAM = 0.002
-"""Half of it is for the streams that the other follower takes over. See journal/takeover-latency.md."""
+_TAKEOVER_SECONDS_PER_STREAM = 0.001
+"""See journal/takeover-work.md."""
 _MAX_BUSY_SECONDS = 1.5
 _ROUNDING_SECONDS = 1e-6
 """Exceeds the error of a conversion to Unix time and back."""
