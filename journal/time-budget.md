@@ -259,3 +259,110 @@ Two machines were last, and their clients had 99% of the silences:
 - **A slower one,** with only 6% stolen. Its router shifted a third of its clients, so it sent 39,000 packets/s instead of 11,000, and dropped 88,000 packets within 16 s. It had the four latest load processes.
 - **The one with half of the killed router's load** lost 39% of its time and dropped 349,000 packets. The table of machines showed 0% for it, because it counted only the servers' CPUs. It now shows the others too.
   Its first loss, at 28 s, caused about 600 handoffs. Then the throughput dipped by a fifth, and 70,000 streams were open before the storm instead of 58,000. We take that for a false storm alarm, which the logs do not record.
+
+## After the work on speed
+**The questions:** how long do a killed router's streams stall at the peak's density, against 0.6.0, when the routers have a network between them? That takes eight routers' machines, one for half of the killed router's load, and one for the ledger.
+And does the peak now meet its targets, in a valid run? That takes the machines above, and more routers if the run is invalid again.
+
+**Runs 8 and 9, and the pairs against 0.6.0, had two open segments in each busy process. The product [has one again](takeover-latency.md#one-segment-or-two),** and the peak was not run after that change.
+
+### Runs 8 and 9
+**Neither is valid, and the one on 16 routers misses the targets for the storm, the killed router and rejections.** Both had 64 router processes at the peak's density.
+
+- **Run 8** had 16 routers, on the best 18 of 24 machines: two shared half of the killed router's load. `min_shedding_busy_ratio` was 1, because moved load fills a tunnel here.
+- **Run 9** followed because run 8 was invalid. It had 32 routers of two processes and default settings, so each machine had half of the load, on CPUs 2 to 5. Its kill therefore hit half as many streams.
+  It missed validity by one process, which was late for 2.2% of the time. The next was late for 1.2%. We had no machine time left for another run.
+
+| | Run 7, again | Run 8 | Run 9 | Target |
+|---|---|---|---|---|
+| Commit; seed | 118d3b24; 7101 | 5f8cb70e; 7102 | 89eedfa3; 7103 | |
+| Routers × processes | 16 × 4 | 16 × 4 | 32 × 2 | 16 routers |
+| Late load processes; the worst | **11 of 68; 31%** | **6 of 72; 17%** | **1 of 132; 2.2%** | 0; 2% |
+| Tokens/s; interruptions; unplanned exits | 2,374,000; 0; 0 | 2,342,000; 0; 0 | 2,345,000; 0; 0 | |
+| Violations, all of them late keepalives | **1,240** | 0 | **750** | 0 |
+| Rejected for overload | 0.084% | **0.49%** | 0.033% | 0.1% |
+| Storm stall p50 / p99, s | 0.43 / **1.29** | 0.36 / **1.14** | 0.35 / 0.87 | p99 0.9 |
+| Burst stall p99, s | 1.57 | 1.50 | 1.51 | 1.6 |
+| The killed router's streams, p50 / p99, s | 1.00 / **2.12** | 1.20 / **3.32** | 0.59 / 0.93 | p99 1.1 |
+| Unaffected streams, p50 / p99, s | 0.21 / 0.50 | 0.21 / 0.48 | 0.21 / 0.63 | |
+| Added latency p50 / p99, ms | 88 / **271** | 85 / **242** | 80 / **246** | p99 150 |
+| First token p50 / p99, s | 1.33 / 3.38 | 1.27 / 2.87 | 1.30 / 3.57 | |
+| False handoffs per 1,000 streams; discarded worker time; mean answer, s | 4.7; 6.2%; 17.5 | 2.7; 5.9%; 17.2 | 3.9; 9.6%; 17.9 | |
+| µs per token: routers; ledger | 17.4; 0.6 | 17.6; 0.6 | 18.4; 0.6 | |
+
+The runs had different machines, so they are no pairs.
+
+| Seconds | Run 8: p50 | p99 | Slowest 1% | Run 9: p50 | p99 | Slowest 1% | Limit (p50) |
+|---|---|---|---|---|---|---|---|
+| **Answer** | **13.51** | **58.5** | **63.3** | **14.12** | **61.1** | **66.0** | 9.6 |
+| **First token** | **1.27** | **2.87** | **3.29** | **1.30** | **3.57** | **4.23** | 0.85 |
+| - admission, until the worker has the prompt | 0.19 | 0.44 | 0.25 | 0.19 | 0.71 | 0.54 | |
+| - worker's queue and prefill | 0.77 | 2.30 | 2.63 | 0.81 | 2.80 | 2.65 | |
+| - report, journal and write | 0.09 | 0.22 | 0.14 | 0.09 | 0.23 | 0.29 | |
+| **Stall in the storm** | **0.45** | **1.00** | **1.84** | **0.41** | **1.09** | **1.28** | 0.03, or 0.33 with the prefill |
+| - replacement's queue and prefill | 0.30 | 0.70 | 0.66 | 0.30 | 0.67 | 0.64 | |
+| **Stall in the burst** | **0.90** | **1.53** | **1.71** | **0.81** | **1.55** | **1.78** | 0.04, or 0.71 to 0.78 with the prefill |
+| **Stall after the router's kill** | **1.22** | **3.33** | **3.50** | **0.61** | **0.92** | **0.98** | 0.15 |
+| - before the kill, and the client's first reconnection | 0.28 | 0.88 | 0.39 | 0.25 | 0.80 | 0.52 | |
+| - the client's further attempts | 0.00 | 1.99 | 1.67 | 0.00 | 0.00 | 0.00 | |
+| - the worker's reconnection, beyond that | 0.05 | 2.19 | 0.46 | 0.00 | 0.29 | 0.13 | |
+| - routers: takeover, journal and write | 0.74 | 1.55 | 0.82 | 0.27 | 0.60 | 0.33 | |
+
+As above, this table has only the streams whose longest stall was that fault's, so its p99 differs from the report's.
+
+| From the fault until all of a router's stalled streams had a token, s | Half of the routers | 90% | The last | The long tail |
+|---|---|---|---|---|
+| The kill: run 8; run 9 | 3.29; 0.84 | 3.93; 0.97 | 5.73; 1.25 | 1.80; 0.29 |
+| A loss in the storm | 1.48; 1.05 | 3.58; 1.45 | 3.63; 2.31 | 0.05; 0.86 |
+| A loss in the burst | 1.70; 1.69 | 1.97; 1.97 | 2.17; 2.60 | 0.20; 0.63 |
+
+| The routers' cores, by machine | Computing | In the kernel, mostly sending and receiving | Waiting for the disk | Stolen | Idle until the next tick or input |
+|---|---|---|---|---|---|
+| Run 8 | 40 to 56% | 22 to 27% | 1 to 2% | 0 to 4%, and 10 and 24% | 12 to 35% |
+| Run 9 | 41 to 59% | 21 to 24% | 1 to 2% | 0 to 7% | 16 to 36% |
+
+The ledger's primary was 63% idle in both, and at least 44% in every sample.
+
+**Why the last ones were last:**
+- **Run 8's kill: a follower without headroom.** The stall followed the time of the election.
+
+  | Successors, of eight | Elected after, s | Half of their streams had a token after, s |
+  |---|---|---|
+  | Two | 0.07 | 0.59 to 0.65 |
+  | Four | 0.30 to 0.38 | 1.07 to 1.19 |
+  | Two, on machines with 13 and 17% idle time | 1.26 and 1.98 | 2.7 and 3.2 |
+
+  The last two were the followers of one dead process. One of them had loop passes of 0.12 to 0.37 s, and logged the death only after 1.2 s. The other knew after 0.04 s, but needs that one's vote.
+  The killed router's machine also dropped 2,900 packets then. In run 9 the three successors were elected after 0.10 to 0.30 s.
+- **Run 8's other tails: a starved machine.** It lost 24% of its time, and had 81% of the slowest 1% of the unaffected streams. Half of the rejections fell into the 30 s in which it was first judged slow, and a fifth followed the kill.
+  It and one machine with a slow CPU had all the late load processes. Eleven routers had a storm p99 of 0.78 to 0.89 s.
+- **Run 9: moved load, once more.** One machine had slow episodes without any stolen time. Its processes were [judged slow](slow-routers.md) at 146 and 171 s, and sent their clients and workers away. Those ran on the same machine,
+  so it sent up to 59,000 packets/s instead of 12,000, dropped 98,000, and stayed slow until the load ended. It had the late load process, and its clients had 99% of the silences. No other router was judged slow under load.
+
+### The killed router, against 0.6.0
+This is `storm-with-router-crash` at scale 0.25 until 75 s, with TLS, SQLite and default settings, on eight routers of two processes: 37,500 tokens/s for each. The versions ran alternately, 0.6.0 (d54c403b) first.
+The first three seeds had one set of machines and 6c422990, and the others a second set and 89eedfa3. An asterisk marks an invalid run.
+
+| Seed | Stall p50 / p99, s: 0.6.0 | New | Refused, %: 0.6.0; new | Unaffected p99, s | Storm p99, s | Latency p99, ms | First token p99, s | µs per token |
+|---|---|---|---|---|---|---|---|---|
+| 7201 | 0.76 / 0.97 | 0.64 / 1.00 | 0; 0 | 0.36; 0.39 | 0.93; 1.04 | 207; 228 | 3.17; 2.87 | 17.7; 17.4 |
+| 7202 | 1.06 / 1.36\* | 0.63 / 1.16 | 0; 0.07 | 0.70; 0.45 | 1.24; 1.06 | 298; 215 | 3.17; 2.94 | 17.3; 17.0 |
+| 7203 | 0.74 / 1.03 | 0.75 / 1.29 | 0; 0.34 | 0.36; 0.44 | 0.97; 1.09 | 207; 222 | 2.89; 2.90 | 16.3; 18.1 |
+| 7204 | 0.78 / 1.05 | 0.75 / 1.04 | 0; 0 | 0.33; 0.28 | 1.25; 1.00 | 181; 143 | 2.71; 2.73 | 18.1; 17.3 |
+| 7205 | 0.68 / 1.03 | 0.69 / 1.16 | 0; 0 | 0.29; 0.36 | 0.95; 0.93 | 140; 181 | 2.75; 2.77 | 15.8; 17.2 |
+| 7206 | 1.18 / 2.11\* | 0.86 / 1.46\* | 0.35; 0.09 | 1.28; 0.50 | 2.06; 1.42 | 686; 236 | 4.17; 2.91 | 17.9; 18.5 |
+
+**The target of 0.6 / 1.1 s is missed, and at this density the new version is not measurably better.** Over the four valid pairs its mean is 0.71 / 1.12 s, against 0.74 / 1.02 s.
+In the three invalid runs one machine lost 19 to 38% of its time. The two of 0.6.0 had 10 and 244 late keepalives, and dropped packets. No other run had a violation. Discarded worker time was 9 to 10% and the mean answer 16.6 to 16.9 s in every valid run.
+
+Two more runs had this set-up and no pair. One of ff2a9913 was valid, with 1.16 / 1.36 s and two late keepalives on a machine that dropped packets. One of 6c422990 recorded the routers' messages. It was invalid, with 1.21 / 4.60 s,
+4.7% refused and 1,441 late keepalives, nearly all on a machine that lost 53% of its time and moved its load away.
+
+### What stands in the way now
+- **A takeover needs idle time that 64 cores do not have.** Even a successor that is elected within 0.1 s needs 0.5 to 0.65 s for half of its streams. An election that is still running when the resumes arrive takes much longer: in a recorded run
+  its seven or eight messages took 30 to 120 ms each, against about 10 ms for the votes before them. The clients' own round trips put the p99 at 0.6 s or more.
+- **Both followers must have headroom,** because each needs the other's vote and acknowledgement.
+- **The test network turns a slow router into a lossy one.** Its clients must share its machine, so moving them away costs that machine more than keeping them. Every violation of runs 7 and 9 that we traced was a client on a machine that dropped packets.
+  That is a correlation: no run had the clients on separate machines. The next run should have 32 routers and `min_shedding_busy_ratio = 1`.
+- **The worst machine decides validity, and screening does not always find it.** In the recorded run, the fastest of 13 screened machines lost 53% of its time a minute later.
+- **Added latency** was 132 to 139 ms at p99 even on the best routers.
