@@ -358,6 +358,21 @@ In the three invalid runs one machine lost 19 to 38% of its time. The two of 0.6
 Two more runs had this set-up and no pair. One of ff2a9913 was valid, with 1.16 / 1.36 s and two late keepalives on a machine that dropped packets. One of 6c422990 recorded the routers' messages. It was invalid, with 1.21 / 4.60 s,
 4.7% refused and 1,441 late keepalives, nearly all on a machine that lost 53% of its time and moved its load away.
 
+### One open segment or two
+The same set-up ran 85dba9d9 until 70 s, on two sets of machines that were not screened. Each set alternated between the two variants. We wrote this question down only afterwards.
+
+| Machines; seed | One: stall p50 / p99, s | Two | Refused, %: one; two | µs per token | Late keepalives |
+|---|---|---|---|---|---|
+| X; 7301 | 1.72 / 12.3\* | 0.72 / 1.37 | 4.5; 0.16 | 20.5; 20.2 | 560; 0 |
+| X; 7302 | 0.88 / 1.60 | 1.12 / 2.11\* | 0.50; 2.9 | 18.5; 21.1 | 0; 1,103 |
+| Y; 7301 | 0.77 / 1.19 | 0.70 / 1.24 | 0.29; 0.28 | 20.2; 21.0 | 0; 0 |
+| Y; 7302 | 1.14 / 4.12 | 0.69 / 2.03 | 1.4; 1.2 | 20.5; 20.9 | 0; 126 |
+
+The [choice of one segment](takeover-latency.md#one-segment-or-two) was made before the runs with seed 7302 had ended. **The valid runs lean the other way for the stall:** two segments had a median of 0.69 to 0.72 s, and one had 0.77 to 1.14 s.
+Two cost 2 and 4% more CPU time in the valid pairs. The machines' noise is as large as these differences, so the question is not settled.
+
+The 126 late keepalives were in a valid run. They came 12 to 14 s after its start, nearly all for the clients of a machine that then dropped 6,500 packets. In the first invalid run, about 125 resumes also got no header for 5 s after the kill.
+
 ### What stands in the way now
 - **A takeover needs idle time that 64 cores do not have.** Even a successor that is elected within 0.1 s needs 0.5 to 0.65 s for half of its streams. An election that is still running when the resumes arrive takes much longer: in a recorded run
   its seven or eight messages took 30 to 120 ms each, against about 10 ms for the votes before them. The clients' own round trips put the p99 at 0.6 s or more.
