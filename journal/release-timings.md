@@ -35,6 +35,18 @@ These runs therefore do not show that the target is met.
 
 The target is 0.75 at no more than 150 ms. **No round meets it,** not even the undisturbed one. The latency is within its limit in two rounds.
 
+The storm's other figures were these:
+
+| | 0.6.0 | 0.4.0 |
+|---|---|---|
+| **Server µs per token** | **19.9, 19.9, 22.3** | 25.1, 24.6, 26.1 |
+| Added latency p99, ms | 121, 142, 165 | 122, 110, 114 |
+| First token p50; p99, s | 1.22, 1.23, 1.25; 2.78, 2.86, 3.03 | 1.22, 1.22, 1.23; 2.58, 2.69, 2.73 |
+| Storm stall p50; p99, s | 0.38, 0.37, 0.39; 0.83, 1.00, 0.87 | 0.47, 0.42, 0.42; 0.88, 0.82, 1.02 |
+| The killed router's streams, stall p50; p99, s | 0.78, 0.99, 0.73; 0.95, 1.16, 0.93 | 0.47, 0.56, 0.45; 0.87, 0.84, 0.85 |
+| Unaffected stall p99, s | 0.26, 0.56, 0.33 | 0.32, 0.26, 0.28 |
+| Mean stream duration, s | 16.9, 17.0, 17.0 | 16.2, 16.2, 16.3 |
+
 Three figures of the storm are worse than 0.4.0's in every round, and their causes were not traced:
 - The killed router's streams stall for 0.73 to 0.99 s in the median, against 0.45 to 0.56 s. Their p99 is 9 to 38% longer.
 - A stream lasts 4 to 5% longer.

@@ -1,7 +1,7 @@
 # The latency of a takeover
 
-**The targets are missed.** They were a stall of 0.45 s at p50 and 0.8 s at p99 on one machine, and 0.6 and 1.1 s at the peak's load for each process. The chain of a recovery has fewer steps now,
-but the stall is about as long as in 0.6.0, because the successor's CPU time sets it.
+**The targets are missed.** They were a stall of 0.45 s at p50 and 0.8 s at p99 on one machine, and 0.6 and 1.1 s at the peak's load for each process. The chain of a recovery has fewer steps now.
+On one machine the median stall is 15 to 30% shorter than in 0.6.0, partly because of the host, and at the peak's load it is no shorter. The successor's CPU time sets it.
 
 ## Problem
 A killed router's streams stalled for 0.73 to 0.99 s in the median, against a limit of 0.15 s and 0.47 s in release 0.4.0. [Earlier work](takeover-work.md) had
@@ -42,7 +42,18 @@ The rule for a returning reader is unchanged: it must acknowledge data that was 
 A commit confirms the leader only if its entry was cut after the subscription began, because an earlier one may have been acknowledged before a later leader's deletion.
 
 ## Results
-The benchmark is `storm-with-router-crash` with TLS, on 16 routers at scale 0.18, alternately on a 32-core machine. These runs had **two** open segments in each process (6c422990).
+The benchmark is `storm-with-router-crash` with TLS, on 16 routers at scale 0.18, alternately on a 32-core machine. All six runs of the result (317e126f) and of 0.6.0 were valid, without a violation or a rejection.
+
+| Seed | Stall p50 / p99, s: 0.6.0 | The result | µs per token | The virtual CPUs' wait for the host, s |
+|---|---|---|---|---|
+| 8301 | 0.67 / 0.87 | 0.55 / 0.81 | 21.3; 19.8 | 13.2; 0.9 |
+| 8302 | 0.68 / 0.97 | 0.58 / 0.91 | 20.7; 20.8 | 6.4; 3.6 |
+| 8303 | 0.61 / 0.83 | 0.43 / 0.71 | 22.4; 20.3 | 7.5; 1.4 |
+
+One run of three meets the target. The host delayed 0.6.0 more in every pair, and an undisturbed run of it below had 0.51 / 0.79 s, so the gain is not established.
+The storm's p99 was 0.76, 1.16 and 0.91 s, against 0.83, 0.96 and 0.81 s.
+
+These earlier runs had **two** open segments in each process (6c422990):
 
 | Seed; the host | Stall p50 / p99, s: 0.6.0 | Two segments | µs per token: 0.6.0; two segments |
 |---|---|---|---|
@@ -65,8 +76,10 @@ The trace's clock starts at the kill, so its figures are not the benchmark's sta
 | Routers' CPU time against 0.6.0: calm; storm | | 1.00; 1.04 | 1.05; 1.09 |
 
 On eight routers at the peak's density, one valid pair had 0.77 / 1.19 s with one segment and 0.70 / 1.24 s with two, at 20.2 and 21.0 µs per token.
-**A process has one open segment again.** Two gained 10 to 20% in the median and nothing at p99, and they cost about 5% of the CPU time for every token. They also double the
-number of followers on which a takeover waits.
+**A process has one open segment again.** Two gained 10 to 20% in the median and nothing at p99, and they cost about 5% of the CPU time for every token.
+
+[Later runs at that density](time-budget.md#one-open-segment-or-two) lean against this decision. The valid ones had 0.77 / 1.19, 0.88 / 1.60 and 1.14 / 4.12 s with one segment, and 0.70 / 1.24, 0.72 / 1.37 and 0.69 / 2.03 s with two.
+Their machines were noisy, and none ran 0.6.0 beside them. **Whether one segment is slower than 0.6.0 there is open.** The whole peak was not run with one segment.
 
 The election by headroom was not timed by itself. Its threshold changed together with the number of segments, from 0.08 to 0.2.
 
