@@ -79,6 +79,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 |---|---|
 | [Restart rules](restart-rules.md) | Staying safe when a member returns with an old or empty disk |
 | [Compaction](compaction.md) | Snapshots of open segments, erasing single answers, and no disk access on the event loop |
+| [Overwriting prompts](prompt-overwriting.md) | Erasing inside a checksummed record, without free space or a new format |
 | [Tombstones](tombstones.md) | Remembering exactly which segments have expired, without a clock |
 | [Member replacement](member-replacement.md) | Three copies again after a loss, and restarts with only two routers |
 | [Segment progress](segment-progress.md) | Failing disks, pending member changes and graceful stops, with a model of progress |

@@ -1,6 +1,6 @@
 # operations-11: a full disk kept a deleted prompt
 
-Status: open
+Status: fixed
 
 ## Found
 operations-11, by an independent tester of the operators' tools (a model).
@@ -31,19 +31,14 @@ A log file stays while another open segment needs it. A copy-on-write file syste
 After a restart on the full disk, the router logs the overwritten items as corrupt, and fetches the segment from its
 peers.
 
-## What remains
-On a full disk, a log file stays while an open segment needs it. The process leaves such segments after 5 s, or after 30 s
-with three routers, so the prompt stays only if it cannot be removed: with two routers left, or without a quorum.
-The log of a closed segment stays until both other voters have stored its archive, and
-[for good](logs-1-released-log-of-two-voters.md) if it has changed a member.
+## The second fix
+The prompt still stayed wherever the log could not be released: with two routers left, without a quorum, or
+[after a change of members](logs-1-released-log-of-two-voters.md).
 
 Releasing that log after 25 s was tried in the simulator. It removes the prompt, and loses confirmed data: an entry commits
-while the third member is down, the full member restarts, the leader loses its disk, and the third returns. No member then has
-the entry, although only one disk was lost. With the log, all three have it. So no fix is possible on a disk that allows only
-the deletion of files, as in the test and on a copy-on-write file system.
+while the third member is down, the full member restarts, the leader loses its disk, and the third returns.
 
-Other file systems allow an overwrite in place, which was not built. A prompt shares its entry and checksum with other
-streams' records, so a torn overwrite loses them in the same way. It needs a format that stores prompts separately.
+Prompts are now [overwritten in place](../prompt-overwriting.md), in logs and snapshots. `tests/simulation/journal/test_prompt_overwriting.py` has the cases, including that one.
+On three real routers, with one killed and one on a full tmpfs, a deleted and an unstored prompt were gone after 30 s. A stored one stayed, and the restart found no corruption (one run).
 
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left`.
+The answer's tokens remain: [overwrites-1](overwrites-1-deleted-tokens-stay-on-a-full-disk.md).

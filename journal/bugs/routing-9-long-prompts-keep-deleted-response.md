@@ -1,6 +1,6 @@
 # routing-9: other streams' long prompts keep a deleted prompt on the disks twice as long
 
-Status: open
+Status: fixed
 
 Found by an independent test of release 0.6.0 (run by a model).
 
@@ -25,13 +25,15 @@ Segments share log files, and `Compactor.check_timeouts` (`journal/consensus/com
 snapshot, here 90 to 180 s. Only the scrubber's `rewrite_metadata` ends that earlier. By reading, its period of 60 s
 grows by 1 s for each 4 MiB of archives.
 
-## Proposed fix
+## Fix
 
-Store prompts outside the shared log and the snapshots, which would also fix operations-11 and logs-2. Or bound the
-interval while a log file holds erased text. No fix has been tried.
+Prompts are [overwritten in place](../prompt-overwriting.md) in a file that is overdue. The answer's tokens cannot be, so for 20 s after a deletion
+no segment's snapshot interval is lengthened.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_deletion_issues.py`:
-`test_routing_9_deleted_prompt_leaves_the_log_beside_a_segment_with_a_large_state`. It passes if the other segment's
-snapshot is small.
+`test_log_file_of_a_deleted_item_is_removed_beside_a_segment_with_a_large_state` in `tests/simulation/journal/test_prompt_overwriting.py`.
+
+## Cost
+
+While responses are being deleted, a large segment writes its snapshot every 10 to 20 s instead of about every 60 s.

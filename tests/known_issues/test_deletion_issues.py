@@ -2,43 +2,37 @@
 
 import pytest
 
-from nobleflow.journal.archive.scrubber import PASS_INTERVAL_SECONDS
+from nobleflow.journal.messages import EntryKind
+from nobleflow.journal.storage import records as log_records
+from nobleflow.streams.records import Tokens, decode_records
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.journal.cluster import JournalCluster
-from tests.support.simulation.journal_compaction import LOG_LIFE_SECONDS
-from tests.support.simulation.journal_scenarios import fill_segment, has_log_payload
+from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.stored_streams import query_stream
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="logs-2: the release waits for every voter")
-def test_logs_2_deleted_prompt_leaves_a_full_disk_although_a_member_is_lost_after_the_close():
+def read_logged_token_ids(router):
+    return b"".join(
+        record.token_ids
+        for name, data in router.disks[0].files.items()
+        if name.endswith(".log")
+        for _, entry in log_records.decode_records(bytes(data), log_records.FILE_HEADER_BYTES)
+        if entry and entry.kind == EntryKind.DATA
+        for record in decode_records(entry.payload)
+        if isinstance(record, Tokens)
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overwrites-1: only prompts are overwritten in a log")
+def test_overwrites_1_deleted_answer_leaves_a_full_disk_with_two_routers_left():
     with check_setup():
-        cluster, prompt = JournalCluster(node_count=4), b"<deleted prompt>"
-        leader, lost, full, added = cluster.nodes
-        segment_id = fill_segment(cluster, [prompt])
-        cluster.advance_time(2)
-        full.disk.free_bytes = 0
-        leader.journal.close_segment(segment_id)
-        cluster.advance_time(3)
-        lost.crash()
-        leader.journal.add_holder(segment_id, added.process_id)
-        cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+        cluster = SimulatedCluster().start(1)
+        leader, full, lost = cluster.routers
+        client = cluster.open_stream(router=leader, answer_length=20)
+        cluster.run_until(lambda: client.is_finished)
+        assert query_stream(cluster, leader, client, deletes=True) == "not_found"
+        lost.kill()
+        full.disks[0].free_bytes = 0
+        assert len(token_ids := read_logged_token_ids(full)) == 4 * 20
         cluster.advance_time(60)
-        assert added.read_archive(segment_id) == [None]
 
-    assert not has_log_payload(full, prompt)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routing-9: a large segment keeps the shared log file")
-def test_routing_9_deleted_prompt_leaves_the_log_beside_a_segment_with_a_large_state(monkeypatch):
-    """At the lowered rate, a simulated snapshot of 6 bytes counts as one of 200 MiB."""
-    monkeypatch.setattr("nobleflow.journal.consensus.compaction.SNAPSHOT_BYTES_PER_SECOND", 6 / 200)
-    with check_setup():
-        cluster, prompt = JournalCluster(), b"<deleted prompt>"
-        large_segment_id = fill_segment(cluster, [b"long prompt"])
-        cluster.advance_time(PASS_INTERVAL_SECONDS + 2)  # The scrubber has just caused a snapshot.
-        cluster.commit_entry(large_segment_id, b"token")
-        segment_id = fill_segment(cluster, [prompt])
-        cluster.run_until(lambda: cluster.nodes[0].journal.delete_archive_item(segment_id, 0))
-        cluster.advance_time(LOG_LIFE_SECONDS + 5)
-
-    assert not any(has_log_payload(node, prompt) for node in cluster.nodes)
+    assert token_ids not in read_logged_token_ids(full)

@@ -4,12 +4,10 @@ import pytest
 
 from nobleflow.protocol.identifiers import parse_receipt
 from tests.known_issues.setup_checks import check_setup
-from tests.simulation.journal.cluster import JournalCluster
 from tests.simulation.stale_members import (
     expire_stream_without_one_member,
     force_close,
 )
-from tests.support.simulation.journal_scenarios import PROMPT, fill_segment, has_log_payload
 from tests.support.simulation.router_scenarios import (
     assert_resumption,
     start_stream,
@@ -49,23 +47,6 @@ def test_known_8_stream_continues_on_two_routers_that_never_crashed():
         cluster.advance_time(10)
 
     assert_resumption(cluster, client, follower)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-11: an open segment keeps the log file")
-def test_operations_11_deleted_prompt_leaves_a_full_disk_with_two_routers_left():
-    with check_setup():
-        cluster = JournalCluster()
-        leader, full, lost = cluster.nodes
-        segment_id = fill_segment(cluster, [PROMPT, b"kept"])
-        lost.crash()
-        cluster.advance_time(2)
-        cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
-        if not has_log_payload(full, PROMPT):
-            pytest.fail("the prompt left the log before the disk was full")
-        full.disk.free_bytes = 0
-        cluster.advance_time(60)
-
-    assert not has_log_payload(full, PROMPT)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="exits-2: an exit does not copy closed segments")

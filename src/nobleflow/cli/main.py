@@ -4,6 +4,7 @@ import gc
 import os
 import sys
 
+from nobleflow.cli.core_files import disable_core_files
 from nobleflow.cli.extras import require_extra
 from nobleflow.cli.output_streams import reopen_output_streams
 from nobleflow.network.errors import ConfigError
@@ -35,6 +36,7 @@ COMMAND_MODULES: dict[str, tuple[str, tuple[str, ...]]] = {
 
 def main() -> None:
     reopen_output_streams()
+    disable_core_files()
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     if command == "router":
         # Its imports create almost no garbage, and NumPy would start a thread per CPU for routines that it never calls.

@@ -26,7 +26,7 @@ class LogPosition:
 
 
 class JournalObserver(Protocol):
-    """The replicated state machine. Its methods may call `write_archive_item` and the journal's getters only."""
+    """The replicated state machine. Its methods may only add archive items and call the journal's getters."""
 
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         """Receive each committed entry once per boot, in order, unless a restored snapshot covers it."""
@@ -36,6 +36,15 @@ class JournalObserver(Protocol):
 
     def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
         """Replace the segment's state by one that any member built. This process does not lead the segment."""
+
+    def find_entry_prompts(self, payload: bytes) -> Iterable[tuple[int, range]]:
+        """Return the item index and the offsets of each prompt in an entry, in order. It may run on any thread.
+
+        The journal overwrites a prompt once its item needs it no more. The entry may be applied again after that.
+        """
+
+    def find_snapshot_prompts(self, part_count: int, read_part: Callable[[int], bytes]) -> Iterable[tuple[int, int]]:
+        """The same for a snapshot, which may be corrupt. Return item indexes, each with the part that is its prompt."""
 
     def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
         """Receive items of a peer or an earlier boot, so that whatever else their reading needs can be fetched."""
@@ -106,11 +115,16 @@ class JournalPort(Protocol):
     def get_log_position(self, segment_id: SegmentId) -> LogPosition | None:
         """Return None unless this member holds a log of the segment with which it could lead."""
 
-    def write_archive_item(self, segment_id: SegmentId, item_index: int, data: bytes) -> None:
+    def write_archive_item(
+        self, segment_id: SegmentId, item_index: int, data: bytes, *, has_prompt: bool = True
+    ) -> None:
         """Store a result of `apply_entry`, the same on every member. It outlives the log by the retention period.
 
         Each item is written once. Indexes should be dense, because each index up to the highest takes memory.
         """
+
+    def expect_archive_item(self, segment_id: SegmentId, item_index: int) -> None:
+        """Replaces `write_archive_item` if the item needs an overwritten prompt. Peers have the item or its erasure."""
 
     def get_item_state(self, segment_id: SegmentId, item_index: int) -> ItemState: ...
 

@@ -1,5 +1,6 @@
 """The records of a journal entry. This is a stored format: add fields only at the end, with defaults."""
 
+from collections.abc import Iterator
 from typing import ClassVar
 
 import msgspec
@@ -166,3 +167,16 @@ Record = (
 
 encode_records = msgspec.msgpack.Encoder().encode
 decode_records = msgspec.msgpack.Decoder(list[Record]).decode
+_split_records = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
+
+
+def find_prompts(payload: bytes) -> Iterator[tuple[int, range]]:
+    """Yield the stream index of each OPEN, and the offsets of its `generation_request` in an entry's `payload`."""
+    sizes = list(map(len, _split_records(payload)))
+    offset = len(payload) - sum(sizes)
+    for record, size_bytes in zip(decode_records(payload), sizes, strict=True):
+        if type(record) is Open:
+            prompt = record.request.generation_request
+            start = payload.index(prompt, offset)  # The fields before it are ids, which cannot contain MessagePack.
+            yield record.stream_index, range(start, start + len(prompt))
+        offset += size_bytes

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
+from nobleflow.journal.storage.overwriting import ERASURE_MARK, is_overwritten
 from nobleflow.protocol.audits import Evidence
 from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.leader.stalls import describe_longest_stall, measure_first_token, record_reader_departure
@@ -33,6 +34,8 @@ from nobleflow.streams.token_log import TokenLog, TokenView
 Transition = Accept | Acknowledge | Assign | Unread | Resume | Buffer | Extend | End
 
 _REVOKED_CREDENTIAL_ID = "(revoked)"
+_OVERWRITTEN_REQUEST = msgspec.msgpack.encode({"": ERASURE_MARK})
+"""Decodes as a request without a prompt. Its stream has settled, but a forced close may use a log that lacks that."""
 
 
 class StreamListener(Protocol):
@@ -100,6 +103,8 @@ class StreamState:
 
     def __init__(self, opening: Open, store: TokenStore) -> None:
         convert_old_request(opening.request)
+        if is_overwritten(opening.request.generation_request):
+            opening.request.generation_request = _OVERWRITTEN_REQUEST
         self.opening = opening
         self.history: list[tuple[int, Transition]] = []
         """The records that a snapshot must replay, each after the token count at which it was applied."""
@@ -146,6 +151,15 @@ class StreamState:
         request = self.opening.request
         return not self.is_acknowledged and (self.is_non_streaming or (request.is_background and not self.token_count))
 
+    @property
+    def keeps_prompt(self) -> bool:
+        """Nobody has the receipt of a withdrawn stream, so nobody could delete its prompt."""
+        return self.opening.request.keeps_prompt and not (self.end and self.end.is_withdrawn)
+
+    @property
+    def is_prompt_overwritten(self) -> bool:
+        return self.opening.request.generation_request is _OVERWRITTEN_REQUEST
+
     def set_listener(self, listener: StreamListener | None) -> None:
         self.listener = listener
 
@@ -158,8 +172,7 @@ class StreamState:
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
             summary.is_payment_withheld |= settlement.format_4_is_payment_withheld
-        # Nobody has the receipt of a withdrawn stream, so nobody could delete its prompt.
-        if includes_prompt and self.opening.request.keeps_prompt and not (self.end and self.end.is_withdrawn):
+        if includes_prompt and self.keeps_prompt and not self.is_prompt_overwritten:
             summary.generation_request = self.opening.request.generation_request
         return summary
 
@@ -273,7 +286,7 @@ class SegmentObserver(Protocol):
 
     def append_tokens(self, record: Tokens) -> None: ...
 
-    def archive_stream(self, stream_index: int, data: bytes) -> None: ...
+    def archive_stream(self, stream_index: int, data: bytes, *, has_prompt: bool) -> None: ...
 
 
 def apply_records(streams: dict[int, StreamState], records: list[Record], observer: SegmentObserver) -> None:
@@ -325,7 +338,8 @@ def _apply_settlement(streams: dict[int, StreamState], record: Settled, observer
         request = stream.opening.request
         summary.evidence = Evidence(request.generation_request, request.fingerprint_digest, stream.has_stop_token)
     archived = ArchivedStream(summary, log.text_lines, log.encode_token_ids(), log.vocabulary_digest)
-    observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived))
+    has_prompt = record.is_sampled or stream.keeps_prompt
+    observer.archive_stream(record.stream_index, msgspec.msgpack.encode(archived), has_prompt=has_prompt)
     observer.remove_stream(record.stream_index)
     if stream.listener is not None:
         stream.listener.handle_committed_record(record)

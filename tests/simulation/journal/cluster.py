@@ -12,6 +12,7 @@ from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage.interface import StorageQueue
+from nobleflow.journal.storage.overwriting import is_overwritten
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from tests.simulation.journal_ledger import JournalLedger
 from tests.support.simulation.memory_storage import MemoryDisk, MemoryStorage
@@ -123,6 +124,14 @@ class Node:
         assert segment_id not in self.led_segment_ids
         self.applied[segment_id] = self.cluster.states[int(b"".join(parts))].copy()
 
+    def find_entry_prompts(self, payload: bytes) -> list[tuple[int, range]]:
+        """A whole entry is its item's prompt, unless the same payload has committed twice."""
+        positions = self.cluster.commit_positions.get(payload, ())
+        return [(position, range(len(payload))) for _, position in positions if len(positions) == 1]
+
+    def find_snapshot_prompts(self, part_count: int, read_part: object) -> list[tuple[int, int]]:
+        return []
+
     def inspect_items(self, segment_id: SegmentId, items: Iterable[bytes]) -> None:
         pass
 
@@ -138,7 +147,11 @@ class Node:
     def apply_entry(self, segment_id: SegmentId, payload: bytes) -> None:
         assert segment_id in self.journal.list_open_segments(), f"{self} applied an entry after release_segment"
         applied = self.applied.setdefault(segment_id, [])
-        self.journal.write_archive_item(segment_id, len(applied), payload)
+        if is_overwritten(payload):
+            self.journal.expect_archive_item(segment_id, len(applied))
+            payload = self.cluster.committed[segment_id][len(applied)]
+        else:
+            self.journal.write_archive_item(segment_id, len(applied), payload)
         applied.append(payload)
         self.cluster.record_commit(segment_id, len(applied) - 1, payload)
 
@@ -173,6 +186,7 @@ class JournalCluster:
         self.packets: list[Packet] = []
         self.committed: dict[SegmentId, list[bytes]] = {}
         self.commit_times: dict[tuple[SegmentId, int], float] = {}
+        self.commit_positions: dict[bytes, list[tuple[SegmentId, int]]] = {}
         self.states: list[list[bytes]] = []
         self.release_times: dict[SegmentId, float] = {}
         self.added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
@@ -238,6 +252,7 @@ class JournalCluster:
         committed = self.committed[segment_id]
         if position == len(committed):
             committed.append(payload)
+            self.commit_positions.setdefault(payload, []).append((segment_id, position))
             self.commit_times[segment_id, position] = self.now
         assert committed[position] == payload or not self.checks_agreement, (
             f"two entries committed at {position=}: {committed[position][:20]!r} and {payload[:20]!r}"

@@ -134,7 +134,7 @@ def test_deleted_prompt_leaves_a_log_file_that_it_shares_on_a_full_disk(is_other
 
     cluster.advance_time(50)
 
-    assert has_log_payload(full, PROMPT) == has_log_payload(full, b"kept") == (not is_other_archived)
+    assert not has_log_payload(full, PROMPT) and has_log_payload(full, b"kept") == (not is_other_archived)
     peer.stalled_queues.clear()
     full.crash()
     full.disk.free_bytes = free_bytes

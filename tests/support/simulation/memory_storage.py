@@ -7,6 +7,7 @@ from random import Random
 from nobleflow.journal.consensus.boots import UNKNOWN_DISK_ID, build_boot_id, get_disk_id
 from nobleflow.journal.storage.interface import (
     DeleteFile,
+    OverwriteFile,
     ReadFile,
     ReplaceFile,
     StorageCompletion,
@@ -15,6 +16,7 @@ from nobleflow.journal.storage.interface import (
     TruncateFile,
     WriteFile,
 )
+from nobleflow.journal.storage.overwriting import SECTOR_BYTES
 
 
 class MemoryDisk:
@@ -24,7 +26,7 @@ class MemoryDisk:
         self.files: dict[str, bytearray] = {}
         self.disk_id: int | None = None
         self.free_bytes = 1 << 40
-        """While this is 0, every write fails."""
+        """While this is 0, every write fails, except an `OverwriteFile`."""
         self.is_failing = False
         """While set, every write fails although there is space."""
         self.is_unreadable: Callable[[ReadFile], bool] = lambda _: False
@@ -72,10 +74,25 @@ class MemoryDisk:
                 content[offset : offset + len(data)] = data
             case ReplaceFile(name, build_content):
                 self.files[name] = bytearray(build_content())
+            case OverwriteFile(name, build_writes):
+                for offset, data in build_writes(partial(self.read_file, name)):
+                    assert offset + len(data) <= len(self.files[name]), f"an overwrite extends {name=}"
+                    self.run_operation(WriteFile(name, offset, data))
             case TruncateFile(name, size_bytes):
                 del self.files.setdefault(name, bytearray())[size_bytes:]
             case DeleteFile(name):
                 self.files.pop(name, None)
+
+    def interrupt_overwrite(self, overwrite: OverwriteFile, random: Random) -> None:
+        """Stop in a random one of its writes, which keeps random sectors."""
+        for offset, data in overwrite.build_writes(partial(self.read_file, overwrite.name)):
+            is_torn = random.random() < 0.5
+            for sector_offset in range(offset - offset % SECTOR_BYTES, offset + len(data), SECTOR_BYTES):
+                start, end = max(sector_offset - offset, 0), sector_offset + SECTOR_BYTES - offset
+                if not is_torn or random.random() < 0.5:
+                    self.run_operation(WriteFile(overwrite.name, offset + start, data[start:end]))
+            if is_torn:
+                return
 
 
 class MemoryStorage:
@@ -108,7 +125,7 @@ class MemoryStorage:
     def complete_operations(self, queue: StorageQueue) -> StorageCompletion:
         contents = []
         for operation in self.batches.pop(queue):
-            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | ReadFile):
+            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | OverwriteFile | ReadFile):
                 return StorageCompletion(queue, "[Errno 28] No space left on device")
             if self.disk.is_failing and not isinstance(operation, ReadFile):
                 return StorageCompletion(queue, "[Errno 5] Input/output error")
@@ -128,4 +145,6 @@ class MemoryStorage:
                 end = random.randint(0, len(write.data))
                 start = random.choice([0, random.randint(0, end)])
                 self.disk.run_operation(WriteFile(write.name, write.offset + start, write.data[start:end]))
+            elif completed_count < len(operations) and isinstance(write, OverwriteFile):
+                self.disk.interrupt_overwrite(write, random)
         self.batches.clear()

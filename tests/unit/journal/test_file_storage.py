@@ -104,6 +104,11 @@ class Process:
     def restore_snapshot(self, segment_id: SegmentId, parts: list[bytes]) -> None:
         self.applied = parts.copy()
 
+    def find_entry_prompts(self, *_: object) -> list:
+        return []
+
+    find_snapshot_prompts = find_entry_prompts
+
     def inspect_items(self, segment_id: SegmentId, items) -> None:
         pass
 

@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 from zlib import crc32
 
@@ -10,7 +11,7 @@ import msgspec
 import numpy as np
 
 from nobleflow.journal.deletion.erasures import Erasures
-from nobleflow.journal.storage.interface import StorageOperation, TruncateFile, WriteFile
+from nobleflow.journal.storage.interface import OverwriteFile, ReadBytes, StorageOperation, TruncateFile, WriteFile
 from nobleflow.journal.storage.records import FILE_HEADER_BYTES, encode_file_header
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, SegmentId
 
@@ -56,6 +57,12 @@ def get_archive_name(segment_id: SegmentId) -> str:
     return segment_id.hex() + ARCHIVE_SUFFIX
 
 
+def _build_zero_writes(item_ranges: list[ItemRange], read_bytes: ReadBytes) -> Iterator[tuple[int, bytes]]:
+    for item_range in item_ranges:
+        if (data := read_bytes(item_range.offset, item_range.size_bytes)).strip(b"\0"):
+            yield item_range.offset, bytes(len(data))
+
+
 class Archive:
     """Items are appended, and erased in place. Bytes stay in memory until their write has completed."""
 
@@ -70,6 +77,8 @@ class Archive:
         self._read_error_indexes: set[int] = set()
         """The missing items whose last read failed. They may be intact, so this member still holds and reads them."""
         self.erased_indexes: set[int] = set()
+        self._prompt_flags = bytearray()
+        """By item index, whether this boot wrote the item with a prompt, which a replay of the log must then find."""
         self.superseded_copies: set[ItemCopy] = set()
         """The former locations of rewritten items. They stay intact while the durable index may refer to them."""
         self._obsolete_ranges: list[ItemRange] = []
@@ -102,11 +111,17 @@ class Archive:
         item_indexes: list[int] = np.flatnonzero((offsets >= span.start) & (offsets < span.stop)).tolist()
         return item_indexes
 
-    def write_item(self, item_index: int, data: bytes) -> None:
+    def has_replayable_prompt(self, item_index: int) -> bool:
+        return any(self._prompt_flags[item_index : item_index + 1])
+
+    def write_item(self, item_index: int, data: bytes, *, has_prompt: bool = True) -> None:
         if item_index in self.erased_indexes:
             self.expect_item(item_index)  # If a crash undoes the erasure, the item is missing and not empty.
         else:
             self._set_slot(item_index, (self._append_data(data), len(data), crc32(data)))
+            if has_prompt:
+                self._prompt_flags += bytes(max(item_index + 1 - len(self._prompt_flags), 0))
+                self._prompt_flags[item_index] = True
 
     def expect_item(self, item_index: int) -> None:
         if not self.has_item(item_index):
@@ -216,15 +231,17 @@ class Archive:
     def build_erasing_operations(self) -> list[WriteFile]:
         return [WriteFile(self.name, item.offset, bytes(item.size_bytes)) for item in self._obsolete_ranges]
 
-    def build_early_erasing_operations(self, erasures: Erasures) -> list[WriteFile]:
-        """Return the overwrites of the erased items of `erasures` that are in the file, which need no free space."""
-        return [
-            WriteFile(self.name, item.offset, bytes(item.size_bytes))
+    def build_early_erasing_operations(self, erasures: Erasures) -> list[OverwriteFile]:
+        """Erase the items of `erasures` without free space. A failed batch may have written a part of the buffer."""
+        item_ranges = [
+            item
             for item in self._obsolete_ranges
-            if item.offset < self.written_bytes
-            and item.items
-            and all(index in self.erased_indexes and index in erasures for _, index in item.items)
+            if item.items and all(index in self.erased_indexes and index in erasures for _, index in item.items)
         ]
+        for item in item_ranges:
+            if (start := item.offset - self.written_bytes) >= 0:
+                self.buffer[start : start + item.size_bytes] = bytes(item.size_bytes)
+        return [OverwriteFile(self.name, partial(_build_zero_writes, item_ranges))] if item_ranges else []
 
     def finish_write(self, size_bytes: int, erasing_operation_count: int) -> None:
         self.buffer = self.buffer[size_bytes:]

@@ -1,6 +1,7 @@
 """Everything that outlives a segment's log: archives, close markers, retention and tombstones."""
 
 from collections.abc import Iterable
+from math import inf
 
 from nobleflow.journal.archive.archive_file import ARCHIVE_SUFFIX, Archive, ItemRange
 from nobleflow.journal.archive.writer import ArchiveWriter
@@ -27,7 +28,8 @@ class ArchiveStore:
         """The segments whose archives have missing items, each with the peers that could not supply any."""
         self.outdated_snapshot_ids: set[SegmentId] = set()
         """The open segments that need a new snapshot even if their logs do not grow."""
-        self.writer = ArchiveWriter(context.storage, catalog, write_ahead_log)
+        self.writer = ArchiveWriter(context.storage, catalog, write_ahead_log, context.clock)
+        self.item_deleted_at = -inf
         self._context = context
         self._write_ahead_log = write_ahead_log
         self._clock = clock
@@ -51,6 +53,7 @@ class ArchiveStore:
                 self._context.storage.record_corruption(archive.name, location.offset)
             self._start_fetch(segment_id, marker)
         for snapshot in snapshots:
+            self.writer.record_snapshot_file(snapshot.segment_id)
             archive = self.get_archive(snapshot.segment_id)
             archive.load_index(snapshot.archive_index, snapshot.archive_bytes, files.get(archive.name, 0))
         self.damaged_segment_ids = {key: set() for key, archive in self.archives.items() if archive.missing_indexes}
@@ -94,12 +97,23 @@ class ArchiveStore:
             return "absent" if may_arrive else "nonexistent"
         return "expired" if segment_id in self.catalog.tombstones else "absent"
 
-    def write_item(self, segment_id: SegmentId, item_index: int, data: bytes | None) -> None:
+    def is_prompt_erasable(self, segment_id: SegmentId, item_index: int) -> bool:
+        """Return whether the stream has settled or was never accepted, and no replay needs its prompt for the item."""
+        state = self.get_item_state(segment_id, item_index)
+        if state == "deleted":
+            return item_index in self.writer.get_final_erasures(segment_id)
+        if state == "present":
+            return not self.archives[segment_id].has_replayable_prompt(item_index)
+        return state != "absent"
+
+    def write_item(
+        self, segment_id: SegmentId, item_index: int, data: bytes | None, *, has_prompt: bool = True
+    ) -> None:
         """None records that the item does not exist."""
         if data is None:
             self.get_archive(segment_id).remove_item(item_index)
         else:
-            self.get_archive(segment_id).write_item(item_index, data)
+            self.get_archive(segment_id).write_item(item_index, data, has_prompt=has_prompt)
             self._buffered_bytes += len(data)
         self._check_fetch(segment_id)
 
@@ -133,6 +147,8 @@ class ArchiveStore:
         """The items become unreadable at once. One that is written later is not stored."""
         erasures |= self.get_erasures(segment_id)
         if erasures != self.get_erasures(segment_id) and self.get_phase(segment_id) != "deleted":
+            if erasures.deleted != self.get_erasures(segment_id).deleted:
+                self.item_deleted_at = self._context.clock.now
             self.catalog.erasures[segment_id] = erasures
             self.writer.write_catalog()
             if (archive := self.archives.get(segment_id)) is not None:

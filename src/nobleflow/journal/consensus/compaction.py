@@ -10,12 +10,14 @@ from nobleflow.journal.consensus.context import Context
 from nobleflow.journal.consensus.replica import Replica
 from nobleflow.journal.messages import LogPrefix
 from nobleflow.journal.storage.snapshot import Snapshot
-from nobleflow.journal.storage.write_ahead_log import WriteAheadLog
+from nobleflow.journal.storage.write_ahead_log import MAX_FILE_AGE_SECONDS, WriteAheadLog
 from nobleflow.protocol.identifiers import SegmentId
 
 SNAPSHOT_INTERVAL_SECONDS = 20.0
 SNAPSHOT_BYTES_PER_SECOND = 1 << 20
 """Lengthens the interval of a segment with a large state."""
+_DELETION_WINDOW_SECONDS = 2 * MAX_FILE_AGE_SECONDS
+"""For this long after a deletion, no interval is lengthened. Any segment may keep a log file with the answer."""
 _CHECK_INTERVAL_SECONDS = 0.25
 _MAX_PARTS_PER_CHECK = 256
 
@@ -44,7 +46,7 @@ class Compactor:
             return
         self._check_time = now + _CHECK_INTERVAL_SECONDS
         self._schedules = {replica: self._schedules.get(replica) or _Schedule() for replica in self._replicas.values()}
-        part_count = 0
+        part_count, follows_deletion = 0, now - self._store.item_deleted_at < _DELETION_WINDOW_SECONDS
         for replica, schedule in self._schedules.items():
             if schedule.is_writing or replica.is_diverged:
                 continue
@@ -52,6 +54,8 @@ class Compactor:
                 interval_seconds = max(SNAPSHOT_INTERVAL_SECONDS, schedule.size_bytes / SNAPSHOT_BYTES_PER_SECOND)
                 # The members write at different times, so that the quorum hides each one's delay.
                 schedule.due_time = now + interval_seconds * self._context.random.uniform(0.5, 1)
+            if follows_deletion and now + SNAPSHOT_INTERVAL_SECONDS < schedule.due_time < inf:
+                schedule.due_time = now + SNAPSHOT_INTERVAL_SECONDS * self._context.random.uniform(0.5, 1)
             is_due = now >= schedule.due_time or replica.segment_id in self._store.outdated_snapshot_ids
             if is_due and part_count < _MAX_PARTS_PER_CHECK:
                 parts = replica.build_state()

@@ -14,6 +14,7 @@ from typing import get_args
 
 from nobleflow.journal.storage.interface import (
     DeleteFile,
+    OverwriteFile,
     ReadFile,
     ReplaceFile,
     StorageCompletion,
@@ -140,6 +141,8 @@ class FileStorage:
             for operation in operations:
                 if isinstance(operation, ReadFile):
                     contents.append(self._run_read(operation))
+                elif isinstance(operation, OverwriteFile):
+                    contents.append(self._run_overwrite(operation))
                 else:
                     self._run_write(operation)
         except OSError as error:
@@ -154,6 +157,14 @@ class FileStorage:
             return self.read_file(read.name, read.offset, read.size_bytes)
         except OSError:
             return None
+
+    def _run_overwrite(self, overwrite: OverwriteFile) -> bytes | None:
+        try:
+            for offset, data in overwrite.build_writes(partial(self.read_file, overwrite.name)):
+                self._write_file(overwrite.name, offset, data)
+        except OSError:
+            return None
+        return b""
 
     def _run_write(self, operation: WriteFile | ReplaceFile | DeleteFile | TruncateFile) -> None:
         match operation:

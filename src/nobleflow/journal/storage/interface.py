@@ -1,11 +1,22 @@
 """The journal's view of a disk: a flat directory with asynchronous reads and durable writes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 StorageQueue = Literal["log", "archive", "read", "scrub"]
 """The queues run independently, so that a large archive write or read never delays a commit."""
+
+ReadBytes = Callable[[int, int], bytes]
+"""Takes an offset in one file and a size. The result is short if the file is short or missing."""
+
+
+class StoredFile(NamedTuple):
+    name: str
+    written_at: float
+    """The last write that succeeded, or the start of the process."""
+    version: int
+    """Changes whenever the file may have got new content."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +35,19 @@ class ReplaceFile:
     name: str
     build_content: Callable[[], bytes]
     """It may run on another thread."""
+
+
+@dataclass(frozen=True, slots=True)
+class OverwriteFile:
+    """Change bytes that exist, which needs no free space.
+
+    Each write is durable before the next is built. A crash leaves each of its sectors either old or new. After an I/O
+    error the result is None, and the batch continues.
+    """
+
+    name: str
+    build_writes: Callable[[ReadBytes], Iterable[tuple[int, bytes]]]
+    """Yields offsets and data. It may run on another thread."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +73,7 @@ class ReadFile:
     bypasses_cache: bool = False
 
 
-StorageOperation = WriteFile | ReplaceFile | DeleteFile | TruncateFile | ReadFile
+StorageOperation = WriteFile | ReplaceFile | OverwriteFile | DeleteFile | TruncateFile | ReadFile
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +81,7 @@ class StorageCompletion:
     queue: StorageQueue
     error: str | None = None
     contents: tuple[bytes | None, ...] = ()
-    """The result of each `ReadFile`."""
+    """The result of each `ReadFile` and `OverwriteFile`."""
 
 
 class Storage(Protocol):

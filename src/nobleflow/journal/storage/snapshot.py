@@ -6,6 +6,7 @@ from zlib import crc32
 import msgspec
 
 from nobleflow.journal.messages import LogPrefix
+from nobleflow.journal.storage.interface import ReadBytes
 from nobleflow.journal.storage.records import (
     FILE_HEADER_BYTES,
     add_checksum,
@@ -44,11 +45,25 @@ def encode_snapshot(snapshot: Snapshot, parts: list[bytes]) -> bytes:
 def decode_snapshot(name: str, data: bytes) -> tuple[Snapshot, list[bytes]] | None:
     """Return None if `data` is corrupt."""
     check_format_version(name, data)
+    if (head := _read_head(lambda offset, size_bytes: data[offset : offset + size_bytes])) is None:
+        return None
+    snapshot, part_offsets, checksum = head
+    if crc32(memoryview(data)[part_offsets[0] :]) != checksum:
+        return None
+    return snapshot, [data[start:end] for start, end in pairwise(part_offsets)]
+
+
+def read_part_spans(read_bytes: ReadBytes) -> list[range]:
+    """Return each part's offsets in the file, without verifying the parts. A corrupt head has none."""
+    head = _read_head(read_bytes)
+    return [range(start, end) for start, end in pairwise(head[1])] if head else []
+
+
+def _read_head(read_bytes: ReadBytes) -> tuple[Snapshot, list[int], int] | None:
+    """Return the snapshot, the offsets of the parts and of their end, and the parts' checksum."""
     head_offset = FILE_HEADER_BYTES + _SIZE_BYTES
-    body_offset = head_offset + int.from_bytes(data[FILE_HEADER_BYTES:head_offset], "little")
-    if (head := remove_checksum(data[head_offset:body_offset])) is None:
+    head_bytes = int.from_bytes(read_bytes(FILE_HEADER_BYTES, _SIZE_BYTES), "little")
+    if (head := remove_checksum(read_bytes(head_offset, head_bytes))) is None:
         return None
     snapshot, part_sizes, checksum = msgspec.msgpack.decode(head, type=tuple[Snapshot, list[int], int])
-    if crc32(memoryview(data)[body_offset:]) != checksum:
-        return None
-    return snapshot, [data[start:end] for start, end in pairwise(accumulate(part_sizes, initial=body_offset))]
+    return snapshot, list(accumulate(part_sizes, initial=head_offset + head_bytes)), checksum

@@ -2,12 +2,13 @@
 
 import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 
 from nobleflow.journal.consensus.health import MonitoredStorage
-from nobleflow.journal.storage.interface import StorageOperation, WriteFile
+from nobleflow.journal.storage.interface import ReadBytes, StoredFile, WriteFile
 from nobleflow.journal.storage.records import (
     FILE_HEADER_BYTES,
     MARKER_RECORD_KIND,
@@ -37,9 +38,14 @@ def _get_file_name(file_number: int) -> str:
     return f"{file_number:010}.log"
 
 
+def _read_slice(data: bytearray, data_offset: int, offset: int, size_bytes: int) -> bytes:
+    return bytes(data[offset - data_offset : offset - data_offset + size_bytes])
+
+
 @dataclass(slots=True)
 class _LogFile:
     size_bytes: int
+    ended_at: float
     last_positions: dict[SegmentId, Position] = field(default_factory=dict)
     """The segments that still need this file, each with its last record in it."""
 
@@ -47,16 +53,15 @@ class _LogFile:
 class _FileScanner:
     """Reads ascending slices. A buffer for the whole file would cost a page fault per page, and hold its unused end."""
 
-    def __init__(self, storage: MonitoredStorage, name: str) -> None:
-        self._storage = storage
-        self._name = name
+    def __init__(self, read_bytes: ReadBytes) -> None:
+        self._read_bytes = read_bytes
         self._offset = 0
         self._buffer = b""
 
     def __getitem__(self, span: slice) -> bytes:
         if span.stop > self._offset + len(self._buffer):
             self._offset = span.start
-            self._buffer = self._storage.read_file(self._name, span.start, span.stop - span.start + SCAN_BUFFER_BYTES)
+            self._buffer = self._read_bytes(span.start, span.stop - span.start + SCAN_BUFFER_BYTES)
         return self._buffer[span.start - self._offset : span.stop - self._offset]
 
     def find_bytes(self, pattern: bytes, offset: int) -> int | None:
@@ -73,7 +78,7 @@ class WriteAheadLog:
         self._file_bytes = file_bytes
         self._clock = clock
         self._files = {
-            int(match[1]): _LogFile(size_bytes)
+            int(match[1]): _LogFile(size_bytes, clock.now)
             for name, size_bytes in sorted(files.items())
             if (match := _FILE_NAME_PATTERN.fullmatch(name))
         }
@@ -86,7 +91,7 @@ class WriteAheadLog:
         self.unwritten_bytes = 0
         self._submitted_bytes = 0
         self._chunks: list[bytes] = []
-        self._operations: list[StorageOperation] = []
+        self._operations: list[WriteFile] = []
         self._submitted_operation_count = 0
         self._dirty_segment_ids: dict[SegmentId, None] = {}
         self._submitted_segment_ids: dict[SegmentId, None] = {}
@@ -100,18 +105,19 @@ class WriteAheadLog:
         """Yield the intact records of earlier boots, in order."""
         for file_number in self._old_file_numbers:
             name, log_file = _get_file_name(file_number), self._files[file_number]
-            data = _FileScanner(self._storage, name)
-            check_format_version(name, data[0:FILE_HEADER_BYTES])
-            for offset, record in self._scan_file(data):
+            check_format_version(name, self._storage.read_file(name, 0, FILE_HEADER_BYTES))
+            for offset, record in self.scan_file(partial(self._storage.read_file, name)):
                 if record is None:
                     self._storage.record_corruption(name, offset)
                 elif record.kind != MARKER_RECORD_KIND:
                     position = log_file.last_positions[record.segment_id] = file_number << _OFFSET_BITS | offset
                     yield position, record
 
-    def _scan_file(self, data: _FileScanner) -> Iterator[tuple[int, Record | None]]:
-        """A corrupt or zeroed header hides only the records before the next marker."""
-        start_offset = FILE_HEADER_BYTES
+    def scan_file(
+        self, read_bytes: ReadBytes, start_offset: int = FILE_HEADER_BYTES
+    ) -> Iterator[tuple[int, Record | None]]:
+        """A corrupt or zeroed header hides only the records before the next marker. It may run on any thread."""
+        data = _FileScanner(read_bytes)
         while True:
             offset, is_intact = start_offset, True
             for offset, record in decode_records(data, start_offset):
@@ -167,7 +173,7 @@ class WriteAheadLog:
         self._submitted_position = self.get_end_position()
         self._submitted_segment_ids |= self._dirty_segment_ids
         self._dirty_segment_ids = {}
-        self._storage.submit_operations("log", self._operations.copy())
+        self._storage.submit_operations("log", list(self._operations))
 
     def finish_write(self) -> list[SegmentId]:
         """Record a successful write and return its segments. A failed write is simply submitted again."""
@@ -204,15 +210,39 @@ class WriteAheadLog:
             self._operations = [operation for operation in self._operations if operation.name not in names]
         return names
 
+    def list_ended_files(self) -> list[StoredFile]:
+        """Return the files that get no further record. The version of each is the size of its durable part."""
+        durable_sizes = {operation.name: operation.offset for operation in reversed(self._operations)}
+        return [
+            StoredFile(name := _get_file_name(number), file.ended_at, durable_sizes.get(name, file.size_bytes))
+            for number, file in self._files.items()
+            if number != self._file_number
+        ]
+
+    def edit_failed_writes(
+        self, build_writes: Callable[[ReadBytes, Iterable[tuple[int, Record | None]]], Iterable[tuple[int, bytes]]]
+    ) -> None:
+        """Change their data like an `OverwriteFile`. Each retry stores the part that the disk had room for again."""
+        if self._storage.can_write_log():
+            return
+        for index, operation in enumerate(self._operations):
+            read_bytes = partial(_read_slice, data := bytearray(operation.data), operation.offset)
+            records = self.scan_file(read_bytes, max(operation.offset, FILE_HEADER_BYTES))
+            for offset, replacement in build_writes(read_bytes, records):
+                data[offset - operation.offset : offset - operation.offset + len(replacement)] = replacement
+                self._operations[index] = WriteFile(operation.name, operation.offset, bytes(data))
+
     def get_disk_bytes(self) -> int:
         return sum(log_file.size_bytes for log_file in self._files.values())
 
     def _start_file(self) -> None:
         self._collect_chunks()
+        if previous_file := self._files.get(self._file_number):
+            previous_file.ended_at = self._clock.now
         self._file_number += 1
         self._marker_due_offset = 0
         self._file_start_time = self._clock.now
-        self._file: _LogFile = _LogFile(FILE_HEADER_BYTES)
+        self._file: _LogFile = _LogFile(FILE_HEADER_BYTES, inf)
         self._files[self._file_number] = self._file
         self._chunks.append(encode_file_header())
 

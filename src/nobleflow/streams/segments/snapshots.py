@@ -3,7 +3,8 @@
 The first part lists the intents. Each stream then has two: its records and tokens, and its prompt, which is not copied.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from operator import attrgetter
 
 import msgspec
@@ -49,6 +50,13 @@ def build_parts(intents: Mapping[int, Intent], streams: Mapping[int, StreamState
             )
             parts += _encode(snapshot), request.generation_request
     return parts
+
+
+def find_prompt_parts(part_count: int, read_part: Callable[[int], bytes]) -> Iterator[tuple[int, int]]:
+    """Yield each stream's index, with the index of the part that is its prompt."""
+    for part_index in range(1, part_count, 2):
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            yield _decode_stream(read_part(part_index)).opening.stream_index, part_index + 1
 
 
 def restore_parts(parts: Sequence[bytes], segment: SegmentObserver) -> None:

@@ -31,9 +31,19 @@ from nobleflow.protocol.timeouts import MAX_TICK_SECONDS
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.leader.stream_leader import StreamLeader
 from nobleflow.streams.messages import LiveTokens
-from nobleflow.streams.records import Assign, Intent, Open, Record, Reject, Tokens, decode_records, encode_records
+from nobleflow.streams.records import (
+    Assign,
+    Intent,
+    Open,
+    Record,
+    Reject,
+    Tokens,
+    decode_records,
+    encode_records,
+    find_prompts,
+)
 from nobleflow.streams.segments.inherited_streams import InheritedStreams
-from nobleflow.streams.segments.snapshots import build_parts, restore_parts
+from nobleflow.streams.segments.snapshots import build_parts, find_prompt_parts, restore_parts
 from nobleflow.streams.state import StreamState, apply_records, decode_archived_digest
 
 logger = logging.getLogger(__name__)
@@ -326,8 +336,11 @@ class Segment:
         stream_indexes = np.frombuffer(record.runs, RUN_DTYPE)["target"].tolist()
         return [self._token_listeners[index] for index in self._token_listeners.keys() & stream_indexes]
 
-    def archive_stream(self, stream_index: int, data: bytes) -> None:
-        self._table.journal.write_archive_item(self.segment_id, stream_index, data)
+    def archive_stream(self, stream_index: int, data: bytes, *, has_prompt: bool) -> None:
+        if has_prompt and self.streams[stream_index].is_prompt_overwritten:
+            self._table.journal.expect_archive_item(self.segment_id, stream_index)
+        else:
+            self._table.journal.write_archive_item(self.segment_id, stream_index, data, has_prompt=has_prompt)
 
     def _bind_to_leadership(self, action: Callable[[], None]) -> Callable[[object], None]:
         """Return a callback for the ledger that does nothing once the present leadership has ended."""
@@ -350,6 +363,8 @@ class SegmentTable:
 
     journal: JournalPort
     """Set after construction, because the journal needs its observer first."""
+    find_entry_prompts = staticmethod(find_prompts)
+    find_snapshot_prompts = staticmethod(find_prompt_parts)
 
     def __init__(self, context: LeaderContext, events: SegmentEvents, inherited_streams: InheritedStreams) -> None:
         self.context = context
