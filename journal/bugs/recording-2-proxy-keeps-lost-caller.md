@@ -19,7 +19,7 @@ unacknowledged data, and HAProxy has nothing to send.
 
 So each would break every non-streaming call of a common client, to shorten a window that [remains at 5 s](../../docs/guarantees.md#a-proxy-hides-what-its-caller-received).
 Choosing by `User-Agent` would guess for all other clients. An early 200 with padding loses the status of each later error, and with it the SDKs' retries.
-By calculation, only a keepalive timeout below 3.2 s fits between the retransmissions, and that would reset callers after shorter losses than [partitions-4](../../docs/known-issues.md) already does.
+By calculation, only a keepalive timeout below 3.2 s fits between the retransmissions, and that would reset callers after shorter losses than the 3 s that [partitions-4](partitions-4-short-outage-resets-idle-call.md) allows.
 
 An SDK's retry or a close report refunds the answer, as for the 5 s.
 

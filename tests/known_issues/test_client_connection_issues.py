@@ -2,25 +2,14 @@
 
 import asyncio
 import contextlib
-import struct
 import sys
-from unittest.mock import Mock
 
 import pytest
 
-from nobleflow.api.http.liveness import compute_recheck_delay
 from nobleflow.client import openai as transport
 from tests.known_issues.setup_checks import check_setup
 from tests.support.unit.clients import NO_RESPONSE, REQUEST, create_sdk, encode_response, serve_responses
 from tests.support.waiting import wait_until
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="partitions-4: the silence includes 2 s without a probe")
-def test_partitions_4_idle_connection_survives_two_lost_keepalive_probes():
-    """The probes were sent 2 s and 3 s after the last acknowledgement, so the outage may have lasted 1 s."""
-    tcp_info = struct.pack("2xBB52xI", 0, 2, 4_000)
-
-    assert compute_recheck_delay(Mock(getsockopt=Mock(return_value=tcp_info))) is not None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sdks-2: the first attempt has no timeout")
