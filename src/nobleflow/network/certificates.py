@@ -20,8 +20,8 @@ from nobleflow.network.link import HANDSHAKE_TIMEOUT_SECONDS
 from nobleflow.network.secrets_file import RELOAD_INTERVAL_SECONDS
 from nobleflow.network.tls import create_operator_context, create_server_context, find_handshake_error
 
-_EXTENSIONS_TAG, _DNS_NAME_TAG, _IP_ADDRESS_TAG = 0xA3, 0x82, 0x87
-_ALTERNATIVE_NAME_OID = b"\x55\x1d\x11"
+_EXTENSIONS_TAG, _DNS_NAME_TAG, _IP_ADDRESS_TAG, _KEY_ID_TAG = 0xA3, 0x82, 0x87, 0x80
+_ALTERNATIVE_NAME_OID, _AUTHORITY_KEY_OID = b"\x55\x1d\x11", b"\x55\x1d\x23"
 
 logger = logging.getLogger(__name__)
 
@@ -124,12 +124,15 @@ class RenewalValidator:
         client_context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         if reason := find_handshake_error(context, client_context, None):
             return f"fails a handshake: {reason}"
-        # Clients may trust an authority that this node does not know, so only a loss of trust is a defect.
         client_context = create_operator_context(self._ca_file)
         client_context.check_hostname = False
-        reason = find_handshake_error(context, client_context, None)
-        if reason and not find_handshake_error(self._context, client_context, None):
+        if not (reason := find_handshake_error(context, client_context, None)):
+            return None
+        if not find_handshake_error(self._context, client_context, None):
             return f"is not trusted, unlike the certificate in use: {reason}"
+        # Clients trust the issuer of the certificate in use, even if this node does not know it.
+        if _identify_issuer(certificate) != _identify_issuer(self._certificate):
+            return f"has another issuer than the certificate in use, and tls_ca_file={self._ca_file} lacks it: {reason}"
         return None
 
     @staticmethod
@@ -200,18 +203,29 @@ async def fetch_expiry_time(address: str, context: ssl.SSLContext) -> float | No
 
 
 def _list_names(certificate: x509.Certificate) -> list[str]:
-    """Return the host names and addresses. `certificate.extensions` fails if any entry has an unsupported type."""
+    """Return the host names and addresses."""
     names = []
     with contextlib.suppress(ValueError):
-        extensions = dict(_parse_sequence(certificate.tbs_certificate_bytes)).get(_EXTENSIONS_TAG, b"")
-        for _, extension in _parse_sequence(extensions):
-            (_, oid), *_, (_, value) = _parse_elements(extension)
-            for tag, name in _parse_sequence(value) if oid == _ALTERNATIVE_NAME_OID else ():
-                if tag == _DNS_NAME_TAG:
-                    names.append(name.decode(errors="replace").lower())
-                elif tag == _IP_ADDRESS_TAG and len(name) in (4, 16):
-                    names.append(str(ip_address(name)))
+        for tag, name in _list_extension_fields(certificate, _ALTERNATIVE_NAME_OID):
+            if tag == _DNS_NAME_TAG:
+                names.append(name.decode(errors="replace").lower())
+            elif tag == _IP_ADDRESS_TAG and len(name) in (4, 16):
+                names.append(str(ip_address(name)))
     return names
+
+
+def _identify_issuer(certificate: x509.Certificate) -> tuple[x509.Name, bytes | None]:
+    """Return its name and the id of its key, because two authorities can have the same name."""
+    return certificate.issuer, dict(_list_extension_fields(certificate, _AUTHORITY_KEY_OID)).get(_KEY_ID_TAG)
+
+
+def _list_extension_fields(certificate: x509.Certificate, extension_oid: bytes) -> Iterator[tuple[int, bytes]]:
+    """`certificate.extensions` fails if any entry has an unsupported type."""
+    extensions = dict(_parse_sequence(certificate.tbs_certificate_bytes)).get(_EXTENSIONS_TAG, b"")
+    for _, extension in _parse_sequence(extensions):
+        (_, oid), *_, (_, value) = _parse_elements(extension)
+        if oid == extension_oid:
+            yield from _parse_sequence(value)
 
 
 def _parse_sequence(der: bytes) -> Iterator[tuple[int, bytes]]:

@@ -113,3 +113,18 @@ def test_ledger_service_does_not_start_with_a_missing_ca_file(tmp_path: Path) ->
     files = create_certificates(tmp_path / "current")
     with pytest.raises(ConfigError, match=r"missing\.pem"):
         _load_certificate(files.cert_file, files.key_file, tmp_path / "missing.pem", None)
+
+
+def test_node_without_a_ca_file_accepts_only_the_issuer_of_the_certificate_in_use(tmp_path: Path) -> None:
+    files = create_certificates(tmp_path / "current", "DNS:router.example.com")
+    CertificateAuthority(tmp_path / "unknown")  # It has the same name.
+    context = create_server_context(files.cert_file, files.key_file)
+    installer = CertificateInstaller(context, files.cert_file, files.key_file, ca_file=None)
+    renew_certificate(files, name="*.example.com")
+    installer.load_files()()
+
+    renew_certificate(files, authority_name="unknown")
+    with pytest.raises(ConfigError, match="has another issuer"):
+        installer.load_files()
+
+    assert find_handshake_error(context, create_operator_context(files.ca_file), "other.example.com") is None
