@@ -1,6 +1,6 @@
 # failover-5: A node of the previous release that was promoted after the migration stopped the ledger
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -24,20 +24,19 @@ was committed for 40 s.
 So an upgraded primary makes an old node synchronous only while no upgraded standby is connected. Five crashes of the primary
 in a row then cost 1.4 to 2.1 s each.
 
+An old node was still promoted as the only standby, or after a restart of all three. So a node now refuses to form or join a cluster beside one of 0.3.0 or earlier,
+which it recognizes by a status without the field `service`. It waits, names that node, and never migrates the schema. That replaces the choice of standbys.
+
 ## Other attempts and options
 
-What remains: an old node is still promoted if it is the only standby, or after a restart of all three, whose choice must
-match that of the old code. The ledger may then stop until that node is stopped or upgraded.
-Delaying the migration would need a service that runs on both schemas. From 0.5.0 on, [services do](../cluster-versions.md), and a node
-that is too old refuses to start. So this remains only for a node of 0.3.0 that is left running against the upgrade's checklist.
+Choosing another primary at a restart cannot work, because the choice must match that of the old code. Delaying the migration would need a service that runs on both schemas.
+From 0.5.0 on, [services do](../cluster-versions.md), and a node that is too old refuses to start.
 
 ## Test
 
-`tests/unit/ledger/test_stall_detector.py` and `test_standby_selection.py`.
+`test_node_does_not_start_beside_a_node_of_release_0_3_0` failed before the last fix. On real nodes, a migrated ledger was restarted with one node of 0.3.0. The other two waited and named it,
+and after its upgrade the ledger had its balance. `tests/unit/ledger/test_stall_detector.py` covers the first fix.
 
 ## Cost
 
-Beside two upgraded nodes, an old standby is `catching_up`, and `ledger status` exits with 4 until it is upgraded.
-
-The expected failure in `tests/known_issues/test_ledger_issues.py` shows what remains:
-`test_failover_5_migrated_ledger_restarts_with_an_upgraded_primary`.
+None for the documented upgrade from 0.3.0, which stops all nodes. A node that is deliberately downgraded to 0.3.0 while the other two keep running does not pass through this check.

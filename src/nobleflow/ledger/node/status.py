@@ -104,7 +104,8 @@ async def fetch_statuses(
         url = f"{member.build_url(member.status_port)}/status"
         with contextlib.suppress(*REQUEST_ERRORS):
             async with asyncio.timeout(timeout_seconds), session.get(url) as response:
-                return msgspec.json.decode(await response.read(), type=NodeStatus)
+                fields = msgspec.json.decode(await response.read())
+                return msgspec.convert(fields | {"is_obsolete": "service" not in fields}, NodeStatus)
         return None
 
     statuses = await asyncio.gather(*map(fetch_status, members))

@@ -59,6 +59,8 @@ class StartupBarrier:
         peers = await fetch_statuses(self._session, self._config.peers)
         if max(status.cluster_version for status in (self._status, *peers.values())) >= ELECTION_VERSION:
             return "the cluster no longer uses Patroni"
+        if names := [name for name, peer in peers.items() if peer.is_obsolete]:
+            return f"the nodes {names} run release 0.3.0 or earlier, and could not serve as the primary; upgrade them"
         if others := [peer.member_names for peer in peers.values() if peer.member_names != self._status.member_names]:
             return f"a peer has members={others[0]}, but this node has members={self._status.member_names}"
         self._status.formation = find_formation(self._status.attempt_id, peers)
