@@ -1,6 +1,7 @@
 """Which correctly signed credentials are no longer accepted: revoked, reissued, or signed by a retired secret."""
 
 import hashlib
+import operator
 from collections.abc import Callable, Iterable
 from math import inf
 from typing import Literal
@@ -128,7 +129,9 @@ class RevocationList:
         kind, worker_id, credential_id = entry
         if kind == "issued" and entry not in self._entry_set:
             entry = "replaced", worker_id, credential_id
-        return self.entries.index(entry) if entry in self._entry_set else None
+        if entry not in self._entry_set:
+            return None
+        return len(self.entries) - 1 - operator.indexOf(reversed(self.entries), entry)  # It is usually a new one.
 
     def is_key_revoked(self, wallet_id: str, key_id: str) -> bool:
         return ("key", wallet_id, key_id) in self._entry_set

@@ -8,6 +8,8 @@ from types import SimpleNamespace
 from nobleflow.protocol.credentials import WorkerCredential, generate_secrets
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS, Revocations
 from nobleflow.protocol.revocations import RevocationList
+from nobleflow.protocol.versions import ClusterVersion
+from nobleflow.router.runtime.revocation_store import RevocationStore
 from nobleflow.router.runtime.revocation_sync import RevocationSync
 from tests.support.waiting import wait_until
 
@@ -21,7 +23,7 @@ class Router:
         self.info = SimpleNamespace(router_id=path.name, process_id=path.name, boot_id=time.monotonic_ns())
         self.peer = peer
         self.revocations = RevocationList(SECRETS)
-        self.sync = RevocationSync(self.revocations, path, self.info, self, self)
+        self.sync = RevocationSync(self.revocations, RevocationStore(path, ClusterVersion(3)), self.info, self, self)
 
     def list_peers(self) -> list[SimpleNamespace]:
         return [SimpleNamespace(info=self.peer.info, is_alive=True, is_retired=False)]

@@ -86,6 +86,7 @@ from nobleflow.router.runtime.ledger_progress import read_progress, store_progre
 from nobleflow.router.runtime.loop_monitor import LoopMonitor
 from nobleflow.router.runtime.moderation import ModerationMonitor, create_moderator
 from nobleflow.router.runtime.retirement import announce_missing_members, restore_lost_processes, wait_for_retirement
+from nobleflow.router.runtime.revocation_store import RevocationStore
 from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
 from nobleflow.router.runtime.security import monitor_ledger_certificates, reload_certificates, restore_security
@@ -206,7 +207,7 @@ class RouterProcess:
         )
         self._revocation_sync: RevocationSync = RevocationSync(
             self._api_context.revocations,
-            directory / "revocations",
+            RevocationStore(directory / "revocations", self._cluster_version),
             self._info,
             self._driver.membership,
             self._driver.caller,

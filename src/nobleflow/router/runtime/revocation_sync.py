@@ -3,19 +3,15 @@
 import asyncio
 import logging
 import time
-import zlib
 from math import inf
-from pathlib import Path
-
-import msgspec
 
 from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
-from nobleflow.network.files import replace_file
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS
 from nobleflow.protocol.revocations import CONFIRMATION_LIFETIME_SECONDS, RevocationEntry, RevocationList
 from nobleflow.router.admin.peer_calls import PeerCaller, PullRevocations, RevocationPage, select_nearest_routers
+from nobleflow.router.runtime.revocation_store import RevocationStore
 
 SYNC_INTERVAL_SECONDS = 0.25
 LEDGER_SILENCE_SECONDS = 0.6
@@ -26,10 +22,15 @@ logger = logging.getLogger(__name__)
 
 class RevocationSync:
     def __init__(
-        self, revocations: RevocationList, path: Path, info: ProcessInfo, membership: Membership, caller: PeerCaller
+        self,
+        revocations: RevocationList,
+        store: RevocationStore,
+        info: ProcessInfo,
+        membership: Membership,
+        caller: PeerCaller,
     ) -> None:
         self._revocations = revocations
-        self._path = path
+        self._store = store
         self._info = info
         self._membership = membership
         self._caller = caller
@@ -37,7 +38,7 @@ class RevocationSync:
         """By peer, its boot id and how many of its entries this process has."""
         self._renewal_cursors: dict[ProcessId, tuple[int, int]] = {}
         self._ledger_confirmed_at = self._peer_had_ledger_at = -inf
-        self._stored_count = self._load_file()
+        revocations.add_entries(store.load_entries())
 
     def confirm_by_ledger(self, confirmed_at: float) -> None:
         self._ledger_confirmed_at = confirmed_at
@@ -55,7 +56,7 @@ class RevocationSync:
     def has_stored_entry(self, entry: RevocationEntry) -> bool:
         """Return whether the next boot has `entry` too, even if it reaches neither the ledger nor a router with it."""
         index = self._revocations.find_entry_index(entry)
-        return index is not None and index < (self._stored_count or 0)
+        return index is not None and index < (self._store.entry_count or 0)
 
     def has_peer_with_ledger(self) -> bool:
         """It is known only while the ledger does not answer this process."""
@@ -115,13 +116,11 @@ class RevocationSync:
     async def store_entries(self) -> None:
         """Raise OSError. The file exists only if the list has once been complete."""
         entries = self._revocations.entries
-        if self._is_loaded() and (entry_count := len(entries)) != self._stored_count:
-            content = await asyncio.to_thread(zlib.compress, msgspec.json.encode(entries))
-            await asyncio.to_thread(replace_file, self._path, content)
-            self._stored_count = entry_count
+        if self._is_loaded() and len(entries) != self._store.entry_count:
+            await asyncio.to_thread(self._store.store_entries, entries)
 
     def _is_loaded(self) -> bool:
-        return self._stored_count is not None or self._revocations.confirmed_at > -inf
+        return self._store.entry_count is not None or self._revocations.confirmed_at > -inf
 
     def _confirm_list(self, confirmed_at: float) -> None:
         self._revocations.confirmed_at = max(self._revocations.confirmed_at, confirmed_at)
@@ -139,12 +138,3 @@ class RevocationSync:
             self._cursors[process_id] = page.boot_id, page.end_index
             if page.end_index == page.total_count:
                 return page.is_loaded
-
-    def _load_file(self) -> int | None:
-        """Return the number of stored entries, or None if the file is missing or fails zlib's checksum."""
-        try:
-            entries = msgspec.json.decode(zlib.decompress(self._path.read_bytes()), type=list[RevocationEntry])
-        except (OSError, zlib.error, msgspec.DecodeError):
-            return None
-        self._revocations.add_entries(entries)
-        return len(entries)
