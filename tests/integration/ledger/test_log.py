@@ -8,12 +8,13 @@ import time
 from dataclasses import replace
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import asyncpg
 import pytest
 
 from benchmarks.ledger_throughput import require_standbys, run_standby
-from nobleflow.ledger.log import cache, layout, reports, storage
+from nobleflow.ledger.log import cache, layout, partitioned_rows, reports, storage
 from nobleflow.ledger.log.row_store import RowStore
 from nobleflow.ledger.service.retention import delete_expired_partitions
 from nobleflow.ledger.state import get_partition_time
@@ -418,10 +419,18 @@ async def test_self_dealing_report_is_the_same_in_several_passes(database, start
         reserve = build_reserve(amount, wallet_id=wallet_id)
         await service.commit(reserve, protocol.Settle(reserve.receipt, amount, "worker", amount))
     monkeypatch.setattr(reports, "MAX_PAGES_PER_PASS", 5)
+    monkeypatch.setattr(partitioned_rows, "_MAX_BLOCK_ROWS", 2)
+    monkeypatch.setattr(partitioned_rows, "MIN_FREE_BYTES", 0)
+    monkeypatch.setattr(reports, "scan_records", scan_records := Mock(wraps=reports.scan_records))
 
     report = await service.scan(protocol.ListSelfDealing(0, 3, limit=17))
 
     assert [pair.paid for pair in report.pairs] == list(range(20, 3, -1))
+    page_names = [name for call in scan_records.call_args_list for name in call.args[1]]
+    assert len(page_names) == len(set(page_names)) > 5
+
+    monkeypatch.setattr(partitioned_rows, "MIN_FREE_BYTES", 2**62)
+    assert "set TMPDIR" in (await service.scan(protocol.ListSelfDealing(0, 3))).message
 
 
 @with_log

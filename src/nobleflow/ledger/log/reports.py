@@ -1,12 +1,16 @@
 """The lists and reports of a ledger that has switched to the log."""
 
 import heapq
+import tempfile
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Sequence
 from functools import partial
 
+import msgspec
+
 from nobleflow.ledger.log import layout
 from nobleflow.ledger.log.cache import UndoLog
+from nobleflow.ledger.log.partitioned_rows import PartitionedRows
 from nobleflow.ledger.log.storage import SCAN_PAGE_COUNT, LogStorage
 from nobleflow.ledger.log.usage_sums import get_list_time
 from nobleflow.ledger.rules import apply_operation, collect_keys
@@ -24,10 +28,13 @@ from nobleflow.protocol.ledger import (
 )
 
 MAX_PAGES_PER_PASS = 8192
-"""The self-dealing report reads a longer period several times, each for a part of the wallets, to bound its memory."""
+"""To bound its memory, the self-dealing report sums a longer period in passes, each for a part of the wallets."""
 
 ListEntry = tuple[int, bytes, ReceiptRecord]
 """The time and the receipt, by which a list is sorted, and the record."""
+_Payment = tuple[str, str | None, int, int, int, bool]
+"""The wallet, the worker, `paid`, the worker's share in percent, `charged`, and whether the stream was cancelled."""
+_decode_payments = msgspec.msgpack.Decoder(list[_Payment]).decode
 
 
 async def list_partition_times(log: LogStorage, since: int = 0) -> list[int]:
@@ -125,30 +132,49 @@ async def list_self_dealing(log: LogStorage, operation: ListSelfDealing) -> Self
     )
     pass_count = (len(names) + table_count // layout.RECEIPTS_PER_PAGE) // MAX_PAGES_PER_PASS + 1
     pairs: list[SelfDealingPair] = []
-    for pass_index in range(pass_count):
-        # Many small dictionaries, because resizing or freeing a large one would delay the writer.
-        groups: list[defaultdict[tuple[str, str | None], int]] = [defaultdict(int) for _ in range(4096)]
+    # Many small dictionaries, because resizing or freeing a large one would delay the writer.
+    groups: list[defaultdict[tuple[str, str | None], int]] = [defaultdict(int) for _ in range(4096)]
+
+    def add_payment(payment: _Payment) -> None:
+        groups[hash(payment[0]) // pass_count % len(groups)][payment[:2]] += _pack_sums(payment)
+
+    with tempfile.TemporaryFile() as file:
+        deferred_payments = PartitionedRows(file, pass_count, _decode_payments)
         for source in (scan_table_records(log, operation.since), scan_records(log, names)):
             async for records in source:
                 for record in records:
-                    group_index, wallet_pass = divmod(hash(record.wallet_id), pass_count)
-                    is_selected = wallet_pass == pass_index and record.state == "settled"
-                    if is_selected and get_list_time(record) >= operation.since:
-                        groups[group_index % len(groups)][record.wallet_id, record.worker_id] += _pack_sums(record)
-        while groups:
-            if group := groups.pop():
+                    if record.state != "settled" or get_list_time(record) < operation.since:
+                        continue
+                    if pass_index := hash(record.wallet_id) % pass_count:
+                        deferred_payments.add_row(pass_index, _get_payment(record))
+                    else:
+                        add_payment(_get_payment(record))
+                await deferred_payments.write_full_blocks()
+        for pass_index in range(pass_count):
+            async for payments in deferred_payments.read_partition(pass_index):
+                for payment in payments:
+                    add_payment(payment)
+                await log.yield_to_writer()
+            for group in filter(None, groups):
                 sums = [(*pair, *_unpack_sums(packed)) for pair, packed in group.items()]
+                group.clear()
                 pairs += select_suspicious_pairs(sums, operation.min_paid)
                 pairs = heapq.nsmallest(operation.limit, pairs, lambda row: (-row.paid, row.wallet_id, row.worker_id))
                 await log.yield_to_writer()
     return SelfDealingReport(pairs)
 
 
-def _pack_sums(record: ReceiptRecord) -> int:
-    """One integer takes a fifth of the memory of five."""
+def _get_payment(record: ReceiptRecord) -> _Payment:
     share = record.price.worker_share_percent if record.price else 100
-    payments = record.paid << 64 | (record.paid * 100 // share if share else 0)
-    return payments << 192 | record.charged << 128 | 1 << 64 | (record.end_reason in CANCELLED_END_REASONS)
+    is_cancelled = record.end_reason in CANCELLED_END_REASONS
+    return record.wallet_id, record.worker_id, record.paid, share, record.charged, is_cancelled
+
+
+def _pack_sums(payment: _Payment) -> int:
+    """One integer takes a fifth of the memory of five."""
+    _, _, paid, share, charged, is_cancelled = payment
+    payments = paid << 64 | (paid * 100 // share if share else 0)
+    return payments << 192 | charged << 128 | 1 << 64 | is_cancelled
 
 
 def _unpack_sums(packed: int) -> tuple[int, int, int, int, int]:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from nobleflow.ledger.log import directories, reports
 from nobleflow.ledger.log.audit import audit_log
 from nobleflow.ledger.log.audit_backlog import list_due_audits
+from nobleflow.ledger.log.partitioned_rows import TemporarySpaceError
 from nobleflow.ledger.log.storage import LogStorage, get_log
 from nobleflow.ledger.log.usage import compute_usage
 from nobleflow.ledger.log.usage_sums import get_list_time
@@ -74,6 +75,8 @@ class Scanner:
                 return result
         except TimeoutError:
             return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
+        except TemporarySpaceError as error:
+            return OperationError("invalid", f"{error}; limit the report to a shorter period, or set TMPDIR")
 
     async def _compute_result(self, operation: ScanOperation) -> Result:
         storage, log = self._storage, get_log(self._storage)
