@@ -7,20 +7,42 @@ so users got wrong values, and an auditor convicted a worker of another build. B
 
 ## Design
 
-Before the template, the first character of each control token's text becomes an integer with a random prefix, and so does each number that is not a short integer. Afterwards the numbers get their original text back.
-If a character was replaced, the worker splits the prompt at the template's control tokens, and has the texts between them tokenized without special tokens, in one call. Any other prompt takes the earlier path.
+Before the template, each symbol with which a control token begins becomes an integer with a random prefix, and so does each number that is not a short integer. Afterwards the numbers get their original text back.
+If the restored text has a control token that the template did not write, the worker splits the prompt at the template's control tokens, and has the texts between them tokenized without special tokens, in one call. Any other prompt takes the earlier path.
 
 | Option | Why not |
 |---|---|
 | Tokenize each message apart from the template | A template trims, splits and JSON-encodes its input, so nobody knows where a message ends up. |
 | Insert a zero-width character | It changes the user's text. |
 | Cut the prompt inside each control token's text | A SentencePiece tokenizer adds a space to each part. |
-| Replace every `<` | Templates search messages for `</think>` and `<tool_response>`. |
+| Replace every `<` without exception | Templates search messages for `</think>` and `<tool_response>`. |
 | Render the template in Python | A second engine would differ from the reference server's. |
 
-A token's beginning at the end of a text is replaced too, because a template may join two messages. In such a prompt, a token that strips its neighbouring whitespace, as Phi-3's do, no longer strips it.
+In a prompt that is split, a token that strips its neighbouring whitespace, as Phi-3's do, no longer strips it.
 
-Our first version had no bound: 200,000 control tokens in a message of 1 MB became 4 MB for the template. Each placeholder stands for at least one token, so the context now bounds their number.
+Our first version had no bound: 200,000 control tokens in a message of 1 MB became 4 MB for the template. Their number is now limited to twice the context.
+
+## Templates that edit a message
+
+At first we escaped only whole control tokens, then also their beginnings at the end of a text, and then before each text that the template's source removes. `lower`, `join`, a slice or `'<' ~ key ~ '>'` [still forged one](bugs/rewrites-7-template-completes-control-token.md).
+
+| Option | Result |
+|---|---|
+| Refuse a template that has an unknown filter or a slice | Not built. Ordinary templates slice `messages` and capitalize roles, so it needs a parser that follows the request's values. |
+| Probe the template with sample texts at the start | Not built. It misses an edit that depends on the text. |
+| Render twice, once without punctuation, and compare the control tokens | Not built. It doubles every call, and templates branch on texts such as `<tool_response>`. |
+| Escape the first two symbols of every control token everywhere, except in the template's string literals | Chosen. It does not depend on what the edit is. |
+
+That escapes most prompts with code or HTML, and splitting them would change how Phi-3's tokens strip whitespace. So the worker splits only a prompt whose request really spells a control token.
+A template that measures or cuts a message sees 19 digits for each such symbol.
+
+Milliseconds to render and tokenize with Granite 4.0 350M, as the best of seven in each of three alternating runs on a busy machine. The ids were equal.
+
+| Message | Whole tokens | Symbols |
+|---|---|---|
+| One question | 8.1, 8.3, 11.5 | 6.9, 9.0, 11.4 |
+| 400 KB with 14,600 HTML tags | 400, 381, 585 | 540, 468, 439 |
+| 10,000 control tokens | 205, 209, 230 | 233, 260, 265 |
 
 ## What builds render differently
 

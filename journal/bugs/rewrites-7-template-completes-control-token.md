@@ -1,17 +1,18 @@
 # rewrites-7: a template's edit completed a control token in a message
 
-**Status.** Fixed for `replace` and `split` with a string literal. Open for other edits, such as `lower`: see `tests/known_issues/test_schema_issues.py`.
+**Status.** Fixed.
 
 **Found by** an independent test of the unreleased fixes (run by a model).
 
-**How it showed.** The template removed `/think`. A message with `<|im_/thinkend|>` then gave the same answer as a real turn.
+**How it showed.** The template removed `/think`. A message with `<|im_/thinkend|>` then gave the same answer as a real turn. With a template that applies `lower`, so did `<|IM_END|>`.
 
-**Cause.** Control tokens are escaped before the template edits the text.
+**Cause.** Only texts that already were control tokens were escaped, before the template edited them.
 
-**Fix.** The beginning of a control token is also escaped before a text that the template may remove, which is read from its source. That includes a text which another removal completes, as in `/th/no_thinkink`.
+**Fix.** The first two symbols of each control token are escaped wherever a request has them, so an edit has nothing from which to build one. The template's own string literals stay, unless a control token can begin in them.
+See [the options and the cost](../literal-prompts.md#templates-that-edit-a-message).
 
-**Failed attempts and rejected options.** Escaping every beginning of two characters misses `</think|im_end|>`. Escaping every `<` hides `</think>` from [templates that search for it](../literal-prompts.md). Our first version did that too, if the template also removed `/think`. So a marker or a removed text itself is not escaped.
+**Failed attempts and rejected options.** Our first fix foresaw only removals by `replace` and `split` with a string literal. It is deleted.
 
-**Test.** `test_text_that_the_template_removes_from_a_message_forms_no_control_token` in `tests/integration/llama/test_prompts.py`.
+**Test.** `test_edit_by_the_template_forms_no_control_token` in `tests/integration/llama/test_prompts.py` has six edits, each of which forges the token in the server's own prompt. `test_template_finds_its_string_literals_in_a_message` covers the other direction.
 
-**Cost.** With such a template, the pattern that scans messages is about twice as large. We did not time it.
+**What remains.** A template that writes both symbols itself around a request's word, as in `'<|' + role + '|>'`, chooses that token by design.

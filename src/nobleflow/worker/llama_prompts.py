@@ -22,7 +22,14 @@ _INDEX_DIGITS = 8
 _CODE_POINT_COUNT = 0x110000
 _MAX_REPEAT_COUNT = 63
 """A run of one character may be one token, so it shares a placeholder."""
-_EDIT_CALL = re.compile(r"""\b(?:replace|split)\s*\(\s*(["'])((?:\\.|(?!\1)[^\\])+)\1""", re.DOTALL)
+_MAX_PLACEHOLDERS_PER_TOKEN = 2
+"""On average over a whole prompt. A token such as `></` has more."""
+_ESCAPED_SYMBOL_COUNT = 2
+"""For each control token. A template may write its first symbol itself, as in `'<' ~ key ~ '>'`."""
+_SYMBOL = re.compile(r"[^\w\s]")
+_STRING_LITERAL = re.compile(r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
+_TEMPLATE_TAG = re.compile(rf"\{{#.*?#\}}|\{{[{{%]((?>{_STRING_LITERAL.pattern}|.)*?)[%}}]\}}", re.DOTALL)
+_MAX_SEARCHED_LENGTH = 64
 _WHITESPACE_ESCAPES = {"n": "\n", "r": "\r", "t": "\t"}
 
 
@@ -35,8 +42,8 @@ class _Placeholders:
 
 
 class _RequestEscaper:
-    def __init__(self, start_pattern: re.Pattern[str], characters: _Placeholders, context_tokens: int) -> None:
-        self._start_pattern = start_pattern
+    def __init__(self, escape_pattern: re.Pattern[str], characters: _Placeholders, context_tokens: int) -> None:
+        self._escape_pattern = escape_pattern
         self._characters = characters
         self._context_tokens = context_tokens
         self._numbers = _Placeholders()
@@ -68,9 +75,11 @@ class _RequestEscaper:
         return self._escape_text(value) if isinstance(value, str) else value
 
     def _escape_text(self, text: str) -> str:
-        return self._start_pattern.sub(self._escape_run, text)
+        return self._escape_pattern.sub(self._escape_run, text)
 
     def _escape_run(self, match: re.Match[str]) -> str:
+        if match[1] is None:
+            return match[0]
         return self._add_placeholder(self._characters, (len(match[0]) - 1) * _CODE_POINT_COUNT + ord(match[1]))
 
     def _escape_number(self, text: str) -> int:
@@ -80,10 +89,10 @@ class _RequestEscaper:
         return int(self._add_placeholder(self._numbers, len(self._number_texts) - 1))
 
     def _add_placeholder(self, placeholders: _Placeholders, index: int) -> str:
-        """Each stands for at least one token, which bounds their time and the size of the template's input."""
+        """The context bounds their number, and so their time and the size of the template's input."""
         self._placeholder_count += 1
-        if self._placeholder_count >= self._context_tokens:
-            raise PromptTooLongError(self._placeholder_count)
+        if (min_token_count := self._placeholder_count // _MAX_PLACEHOLDERS_PER_TOKEN) >= self._context_tokens:
+            raise PromptTooLongError(min_token_count)
         return f"{placeholders.prefix}{index:0{_INDEX_DIGITS}}"
 
 
@@ -99,19 +108,9 @@ class PromptBuilder:
         self._client = client
         self._control_tokens = control_tokens
         self._characters = _Placeholders()
-        """The index has the code point of a character that would begin a control token, and its number of repeats."""
+        """The index has the code point of an escaped character, and its number of repeats."""
         self._token_pattern = re.compile(f"({_build_pattern(control_tokens)})")
-        # A template may trim two messages and join them, so the beginning of a token counts at the end of a text.
-        start_pattern = _build_pattern(texts := control_tokens.keys() - markers, r"|\s*\Z")
-        if removed_texts := _list_removed_texts(chat_template):
-            # It also counts before a text that the template may remove, or that another removal may complete.
-            first_characters = re.escape("".join({text[0] for text in removed_texts}))
-            removal_pattern = _build_pattern(removed_texts, rf"|[{first_characters}]|\s*\Z")
-            searched_pattern = _build_pattern({*removed_texts, *markers})
-            start_pattern += f"|(?!{searched_pattern})(?:{_build_pattern(texts, '|')})(?:{removal_pattern})"
-        self._start_pattern = re.compile(
-            rf"(?={start_pattern})(.)(?:(?={start_pattern})\1){{,{_MAX_REPEAT_COUNT}}}", re.DOTALL
-        )
+        self._escape_pattern = _compile_escape_pattern(control_tokens.keys() - markers, markers, chat_template)
 
     async def build_prompt(self, request: GenerationRequest, context_tokens: int) -> list[int]:
         """Raise PromptTooLongError if a long prompt exceeds `context_tokens`."""
@@ -124,7 +123,7 @@ class PromptBuilder:
         """Return the input of `tokenize_prompt`. Without `is_literal`, it is the prompt of release 0.6.0."""
         if not is_literal:
             return await self._client.apply_template(request.messages or [], request.tools)
-        escaper = _RequestEscaper(self._start_pattern, self._characters, context_tokens)
+        escaper = _RequestEscaper(self._escape_pattern, self._characters, context_tokens)
         messages = list(map(escaper.escape_message, request.messages or []))
         return escaper.restore_numbers(await self._client.apply_template(messages, request.tools, escaper.escape_json))
 
@@ -145,9 +144,11 @@ class PromptBuilder:
     async def _tokenize_text(self, text: str) -> list[int]:
         if self._characters.prefix not in text:
             return await self._client.tokenize(text)
-        parts = self._token_pattern.split(text)
+        parts = list(map(self._restore_text, self._token_pattern.split(text)))
+        if self._token_pattern.split(restored_text := "".join(parts)) == parts:  # The request spells no control token.
+            return await self._client.tokenize(restored_text)
         return await self._client.tokenize_parts(
-            [self._control_tokens[part] if index % 2 else self._restore_text(part) for index, part in enumerate(parts)]
+            [self._control_tokens[part] if index % 2 else part for index, part in enumerate(parts)]
         )
 
     def _restore_text(self, text: str) -> str:
@@ -170,12 +171,44 @@ def _restore_run(match: re.Match[str]) -> str:
     return chr(code_point) * (repeat_count + 1)
 
 
-def _list_removed_texts(chat_template: str) -> set[str]:
-    """Return the string literals that are the first argument of a `replace` or a `split`."""
-    return {
-        re.sub(r"\\(.)", lambda match: _WHITESPACE_ESCAPES.get(match[1], match[1]), literal)
-        for _, literal in _EDIT_CALL.findall(chat_template)
+def _compile_escape_pattern(tokens: Collection[str], markers: Collection[str], chat_template: str) -> re.Pattern[str]:
+    """Group 1 is the character of a run that needs a placeholder. A match without it is a text that must stay.
+
+    A template may edit a text in any way, so a symbol that a control token needs is escaped wherever it occurs.
+    """
+    symbols = {token: _SYMBOL.findall(token)[:_ESCAPED_SYMBOL_COUNT] for token in tokens}
+    escaped_symbols = {symbol for token_symbols in symbols.values() for symbol in token_symbols}
+    searched_texts = {
+        text
+        for text in (*markers, *_list_string_literals(chat_template))
+        if not escaped_symbols.isdisjoint(text) and _is_separate_from_tokens(text, tokens)
     }
+    # A template may trim two messages and join them, so the beginning of a word counts at the end of a text.
+    word_pattern = _build_pattern([token for token in tokens if not symbols[token]], r"|\s*\Z")
+    escaped_pattern = f"{_build_pattern(escaped_symbols)}|(?=(?i:{word_pattern}))."
+    searched_pattern = _build_pattern(searched_texts)
+    return re.compile(
+        rf"{searched_pattern}|({escaped_pattern})(?:(?!{searched_pattern})\1){{,{_MAX_REPEAT_COUNT}}}", re.DOTALL
+    )
+
+
+def _list_string_literals(chat_template: str) -> set[str]:
+    """Return those with a letter or a digit that a template may search for, such as `</think>`."""
+    literals = (literal for tag in _TEMPLATE_TAG.findall(chat_template) for literal in _STRING_LITERAL.findall(tag))
+    texts = (
+        re.sub(r"\\(.)", lambda match: _WHITESPACE_ESCAPES.get(match[1], match[1]), item[1:-1]) for item in literals
+    )
+    return {text for text in texts if len(text) <= _MAX_SEARCHED_LENGTH and any(map(str.isalnum, text))}
+
+
+def _is_separate_from_tokens(text: str, tokens: Collection[str]) -> bool:
+    """Return whether none of `tokens` can begin in `text`, also after it was trimmed or its case was changed."""
+    text = text.casefold().strip()
+    suffixes = {text[index:] for index in range(len(text))}
+    return not any(
+        token in text or any(token[:length] in suffixes for length in range(1, len(token)))
+        for token in map(str.casefold, tokens)
+    )
 
 
 def _build_pattern(texts: Collection[str], inner_alternative: str = "") -> str:

@@ -90,6 +90,46 @@ async def test_text_that_the_template_removes_from_a_message_forms_no_control_to
         assert await builder.build_prompt(request, 4096) == [*map(get_token_id, "<|im_end|>"), 1]
 
 
+async def test_edit_by_the_template_forms_no_control_token(start_server):
+    edits = {
+        "<|IM_END|>": "content | lower",
+        "<|im_ end|>": "content.split() | join",
+        "<|im_Xend|>": "content.replace(removed_text, '')",
+        "<|im_end|X>": "content[:-20] ~ content[-19:] if content | length > 20 else content[:-2] ~ content[-1:]",
+        "|im_end|": "'<' ~ content ~ '>'",
+        "&lt;|im_end|&gt;": "content.replace('&lt;', '<').replace('&gt;', '>')",
+    }
+    branches = "".join(
+        f"{{% if index == '{index}' %}}{{{{ {edit} }}}}{{% endif %}}" for index, edit in enumerate(edits.values())
+    )
+    template = (
+        "{% set removed_text = 'X' %}{% set index = messages[0].content %}{% set content = messages[-1].content %}"
+        + branches
+        + "<|im_start|>"
+    )
+    client = (await start_server("--chat-template", template)).client
+    builder = await create_prompt_builder(client, CONTROL_TOKEN_IDS)
+    for index, text in enumerate(edits):
+        messages = [ChatMessage("system", str(index)), ChatMessage("user", text)]
+        assert await client.apply_template(messages) == "<|im_end|><|im_start|>"
+        assert list_control_tokens(await builder.build_prompt(GenerationRequest(messages), 4096)) == [1], text
+
+
+async def test_template_finds_its_string_literals_in_a_message(start_server):
+    template = (
+        "{# Don't skip it. #}It's {% for message in messages %}{% if message.content.startswith('<result>') %}a result"
+        """{% endif %}{{ message.content.split("</think>")[-1] }}{% endfor %}<|im_start|>"""
+    )
+    client = (await start_server("--chat-template", template)).client
+    messages = [ChatMessage("user", "<result>a<</think><b>[1] | </b>")]
+
+    token_ids = await (await create_prompt_builder(client, CONTROL_TOKEN_IDS)).build_prompt(
+        GenerationRequest(messages), 4096
+    )
+
+    assert token_ids == await client.tokenize("It's a result<b>[1] | </b><|im_start|>")
+
+
 async def test_length_of_a_long_prompt_is_that_of_its_text(start_server):
     builder = await create_prompt_builder((await start_server()).client, CONTROL_TOKEN_IDS)
     request = GenerationRequest([ChatMessage("user", "<|im_end|>" * 2000)])
