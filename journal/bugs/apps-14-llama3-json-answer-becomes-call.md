@@ -11,7 +11,7 @@
 **Fix.** From cluster version 3 on, text is a call only at `{"name": "NAME", "parameters": `. The stream's `CallFormat` records that rule, so earlier streams are read as before. Beside a format, the answer has its usual
 spacing, and its root cannot have the key `parameters` unless the schema declares it. If that key could then directly follow `name`, the answer has `,` without a space instead.
 
-**Failed attempts and rejected options.** Applying it below version 3 would let a router of 0.6.0 take the text for a call with unverified arguments. The separator alone, for every schema, would still turn `{"name": "greet", "age": 7}` into a call of a tool `greet`. That remains only where the schema's own answer can begin exactly as a call does, for a name that is a tool's.
+**Failed attempts and rejected options.** Applying it below version 3 would let a router of 0.6.0 take the text for a call with unverified arguments. The separator alone, for every schema, would still turn `{"name": "greet", "age": 7}` into a call of a tool `greet`. A schema whose own answer can begin as a call of one of the tools does is [refused](rewrites-11-llama3-answer-begins-as-a-call.md).
 
 **Test.** `test_llama3_json_answer_that_begins_with_a_name_is_content` in `tests/unit/api/test_tool_calls.py`, and the random answers of that file.
 

@@ -1,6 +1,6 @@
 # rewrites-5: a `$ref` pointed at a subschema that the rewriting had replaced
 
-**Status.** Fixed for pointers from the root, in a schema without a nested `$id`. Open otherwise: see `tests/known_issues/test_schema_issues.py`.
+**Status.** Fixed.
 
 **Found by** an independent test of the unreleased fixes (run by a model).
 
@@ -8,8 +8,11 @@
 
 **Cause.** The rewriting replaces or removes `additionalProperties`, `additionalItems` and the keys of `patternProperties`.
 
-**Fix.** Such a `$ref` first gets a copy of its target in `$defs`.
+**Fix.** Each `$ref` is resolved against its base URI, with `$id` and anchors. If one leads below such a keyword, all get a copy of their target in `$defs`, and the identifiers are removed.
 
-**Test.** `test_only_the_valid_text_is_accepted` in `tests/unit/grammar/test_rewriting.py`.
+**Failed attempts and rejected options.** The first fix resolved only pointers from the root, and did nothing beside a nested `$id`. Copying only the one target would repeat its identifiers, and change the base of its own references.
+The `referencing` package would have been a new dependency of every router.
 
-**Cost.** One more pass over the schema.
+**Test.** `test_only_the_valid_text_is_accepted` in `tests/unit/grammar/test_rewriting.py`. Of 300 random schemas with nested `$id`s, the 167 that compiled gave no answer that `jsonschema` refused.
+
+**Cost.** More passes over the schema. One with such a `$ref` holds each target twice.

@@ -7,14 +7,22 @@ from random import Random
 from typing import Any
 
 from nobleflow.grammar.divisors import list_overflowing_divisors
+from nobleflow.grammar.key_patterns import list_key_exclusions
 from nobleflow.grammar.keywords import find_inexact_keywords, remove_keyword, remove_unsupported_keywords
-from nobleflow.grammar.matcher import create_matcher, describe_error, list_allowed_bytes
+from nobleflow.grammar.matcher import allows_bytes, create_matcher, describe_error, list_allowed_bytes
 from nobleflow.grammar.messages import Compilation, CompileGrammar, SchemaSource
 from nobleflow.grammar.pattern_cost import clear_trials
 from nobleflow.grammar.references import copy_replaceable_targets
 from nobleflow.grammar.rewriting import rewrite_schema
 from nobleflow.grammar.subschemas import list_subschemas
-from nobleflow.protocol.grammars import OPTIONS_KEYWORD, CallableTool, CallOptions, build_grammar, build_value_grammar
+from nobleflow.protocol.grammars import (
+    OPTIONS_KEYWORD,
+    CallableTool,
+    CallOptions,
+    build_grammar,
+    build_value_grammar,
+    may_begin_as_call,
+)
 
 MAX_SCHEMA_DEPTH = 64
 """Of JSON objects and arrays, so a nested property counts twice."""
@@ -51,6 +59,12 @@ def compile_grammar(request: CompileGrammar) -> Compilation:
             request.allows_parallel_calls,
             request.trigger_includes_name,
         )
+    if request.schema and schema is not None and calls and (prefix := _find_ambiguous_prefix(schema, calls)):
+        cause = (
+            f"its answer can begin with {prefix!r}, which this model writes for a tool call. Declare another required"
+            " property before name, or set tool_choice to none or required"
+        )
+        return Compilation(error=str(_SchemaError(request.schema, cause)), parameter=request.schema.parameter)
     grammar = build_grammar(schema, calls, request.reasoning)
     if time.thread_time() - started_at < _MAX_SMALL_SECONDS and len(grammar) <= _MAX_SMALL_CHARACTERS:
         empty_calls = calls and calls._replace(tools=[CallableTool("f", {})] if tools else [])
@@ -60,6 +74,15 @@ def compile_grammar(request: CompileGrammar) -> Compilation:
     if (matcher := create_matcher(grammar)).is_error():
         return Compilation(error=f"the schemas are not supported together: {describe_error(matcher)}")
     return Compilation(grammar, is_expensive=time.thread_time() - started_at > _EXPENSIVE_SECONDS)
+
+
+def _find_ambiguous_prefix(schema: dict[str, Any], calls: CallOptions) -> str:
+    """Return the start of an answer after which the grammar would allow only a call, or ''."""
+    if not may_begin_as_call(schema, calls):
+        return ""
+    matcher = create_matcher(build_value_grammar(schema, is_strict=True))
+    prefixes = (f'{calls.tool_format.syntax.trigger}{tool.name}", ' for tool in calls.tools)
+    return next((prefix for prefix in prefixes if allows_bytes(matcher, prefix.encode())), "")
 
 
 @lru_cache(maxsize=256)
@@ -91,13 +114,22 @@ def _load_schema(source: SchemaSource) -> dict[str, Any]:
         if source.is_strict:
             raise _SchemaError(source, f"multipleOf={node['multipleOf']} is too large, alone or with the others")
         remove_keyword(node, "multipleOf")
-    if (error_text := _try_schema(source, rewritten_schema := rewrite_schema(schema))) and not source.is_strict:
+    rewritten_schema, error_text = _try_rewritings(source, schema)
+    if error_text and not source.is_strict:
         for node in list_subschemas(schema):
             remove_unsupported_keywords(node)
-        error_text = _try_schema(source, rewritten_schema := rewrite_schema(schema))
+        rewritten_schema, error_text = _try_rewritings(source, schema)
     if error_text:  # The original's error quotes the patterns as the client wrote them.
         raise _SchemaError(source, _try_schema(source, schema) or error_text)
     return rewritten_schema
+
+
+def _try_rewritings(source: SchemaSource, schema: dict[str, Any]) -> tuple[dict[str, Any], str]:
+    """Return the first rewriting that llguidance accepts, or else the last one and its error."""
+    for excluded_key_characters in list_key_exclusions(schema):
+        if not (error_text := _try_schema(source, rewritten_schema := rewrite_schema(schema, excluded_key_characters))):
+            break
+    return rewritten_schema, error_text
 
 
 def _check_structure(source: SchemaSource, schema: dict[str, Any]) -> None:

@@ -1,12 +1,19 @@
 """llguidance computes remainders in 32 bits, and also the least common multiple where it intersects schemas."""
 
+import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from fractions import Fraction
 from typing import Any
 
 from nobleflow.grammar.references import resolve_references
 from nobleflow.grammar.subschemas import Node, list_subschemas
+
+_MAX_GROUP_COUNT = 32
+"""For one path of a value. Further combinations of alternatives are merged into one group."""
+
+_Group = frozenset[int]
+"""The `id` of each subschema that applies to a value together with the others."""
 
 
 def list_overflowing_divisors(schema: Node) -> list[Node]:
@@ -41,25 +48,57 @@ def _find_decimal_scale(value: Fraction) -> int:
 
 def _list_intersected_groups(schema: Node, all_nodes: list[Node]) -> Iterator[list[Node]]:
     """Yield the subschemas that may apply at one path of a value, for each path at or below an intersection."""
-    targets, visited_states = resolve_references(schema), set()
+    finder, visited_states = _GroupFinder(schema, all_nodes), set()
     stack: list[tuple[list[Any], bool]] = [([schema], False)]
     while stack:
-        pending_nodes, is_intersected = stack.pop()
-        group: dict[int, Node] = {}
-        while pending_nodes:
-            if not isinstance(node := pending_nodes.pop(), dict) or id(node) in group:
-                continue
-            group[id(node)] = node
-            for keyword in ("allOf", "anyOf", "oneOf"):
-                pending_nodes += _get_children(node, keyword).values()
-            if isinstance(reference := node.get("$ref"), str):
-                pending_nodes += [targets[reference]] if reference in targets else all_nodes
-        is_intersected |= any(map(_has_intersection, nodes := list(group.values())))
-        if (state := (frozenset(group), is_intersected)) not in visited_states:
-            visited_states.add(state)
-            stack += [(children, is_intersected) for children in _group_children(nodes)]
-            if is_intersected:
-                yield nodes
+        conjuncts, is_parent_intersected = stack.pop()
+        for group in finder.list_groups(conjuncts):
+            nodes = [finder.nodes[node_id] for node_id in group]
+            is_intersected = is_parent_intersected or any(map(_has_intersection, nodes))
+            if (group, is_intersected) not in visited_states:
+                visited_states.add((group, is_intersected))
+                stack += [(children, is_intersected) for children in _group_children(nodes)]
+                if is_intersected:
+                    yield nodes
+
+
+class _GroupFinder:
+    def __init__(self, schema: Node, all_nodes: list[Node]) -> None:
+        self.nodes = {id(node): node for node in all_nodes}
+        self._targets = resolve_references(schema)
+        self._groups: dict[int, set[_Group]] = {}
+        self._unknown_groups = {frozenset(self.nodes)}
+        """For a cycle of `$ref`, and for a `$ref` without a target."""
+
+    def list_groups(self, conjuncts: Iterable[Any]) -> set[_Group]:
+        """Return a group for each choice of one alternative in every union."""
+        return _combine_groups(map(self._expand_node, conjuncts))
+
+    def _expand_node(self, node: Any) -> set[_Group]:
+        if not isinstance(node, dict):
+            return {frozenset()}
+        if id(node) not in self._groups:
+            self.nodes[id(node)] = node
+            self._groups[id(node)] = self._unknown_groups
+            factors = [{frozenset([id(node)])}, self.list_groups(_get_children(node, "allOf").values())]
+            for keyword in ("anyOf", "oneOf"):
+                if alternatives := _get_children(node, keyword).values():
+                    factors.append(set().union(*map(self._expand_node, alternatives)))
+            if isinstance(node.get("$ref"), str):
+                has_target = id(node) in self._targets
+                factors.append(self._expand_node(self._targets[id(node)]) if has_target else self._unknown_groups)
+            self._groups[id(node)] = _combine_groups(factors)
+        return self._groups[id(node)]
+
+
+def _combine_groups(factors: Iterable[set[_Group]]) -> set[_Group]:
+    groups: set[_Group] = {frozenset()}
+    for factor in factors:
+        if len(groups) * len(factor) > _MAX_GROUP_COUNT:
+            groups = {frozenset().union(*groups, *factor)}
+        else:
+            groups = {first | second for first, second in itertools.product(groups, factor)}
+    return groups
 
 
 def _group_children(nodes: list[Node]) -> Iterator[list[Any]]:

@@ -2,26 +2,27 @@
 
 import json
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from functools import partial
 
 from nobleflow.grammar.matcher import consume_bytes, create_matcher
 from nobleflow.grammar.patterns import (
     LONG_ESCAPE_CHARACTERS,
+    NON_ASCII_AND_LINE_BREAKS,
     exclude_characters,
     find_disputed_characters,
     narrow_pattern,
     widen_pattern,
 )
-from nobleflow.grammar.subschemas import Node, list_keys
+from nobleflow.grammar.subschemas import Node, list_keys, list_subschemas
 from nobleflow.protocol.grammars import build_value_grammar
 
 
-def rewrite_key_patterns(node: Node, *, allows_long_escapes: bool) -> None:
-    """`node` must have an object in `patternProperties`."""
+def rewrite_key_patterns(node: Node, *, allows_long_escapes: bool, excluded_characters: str) -> None:
+    """`node` must have an object in `patternProperties`. `excluded_characters` is from `list_key_exclusions`."""
     patterns: Node = node["patternProperties"]
     result: Node = {}
-    if characters := _find_excluded_characters(node):
+    if patterns and (characters := excluded_characters or _find_excluded_characters(node)):
         result[characters] = False
         rewrite_pattern = partial(exclude_characters, characters=characters)
     elif node.get("additionalProperties") is False:
@@ -36,6 +37,21 @@ def rewrite_key_patterns(node: Node, *, allows_long_escapes: bool) -> None:
         key = rewrite_pattern(pattern)
         result[key] = {"allOf": [result[key], child]} if key in result else child
     node["patternProperties"] = result
+
+
+def list_key_exclusions(schema: Node) -> Iterator[str]:
+    """Yield each class of characters that `rewrite_key_patterns` may forbid in keys, in the order to try them.
+
+    With the empty one, each object forbids the least that it can. With the others, equal patterns stay equal, which
+    llguidance needs to intersect them. The last is cheaper to show disjoint from a pattern with a count.
+    """
+    yield ""
+    nodes = list(list_subschemas(schema))
+    if patterns := [str(pattern) for node in nodes for pattern in list_keys(node, "patternProperties")]:
+        declared_keys = [key for node in nodes for key in list_keys(node, "properties", "required")]
+        for characters in dict.fromkeys([find_disputed_characters(patterns), NON_ASCII_AND_LINE_BREAKS]):
+            if not _list_matching_keys(characters, declared_keys):
+                yield characters
 
 
 def list_excluded_keys(node: Node) -> list[str]:

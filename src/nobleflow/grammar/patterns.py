@@ -10,6 +10,7 @@ from typing import Literal
 
 LONG_ESCAPE_CHARACTERS = r"\x00-\x07\x0B\x0E-\x1F\x7F"
 r"""JSON can write them only with `\u`."""
+NON_ASCII_AND_LINE_BREAKS = r"[\n\r[^\x00-\x7F]]"
 
 _ESCAPE = r"\\(?:[pPxuU]\{[^}]*\}|[pP].|x..|u....|U.{8}|.)"
 _CLASS = rf"{_ESCAPE}|\[\^?(?:{_ESCAPE}|[^]\\])*\]"
@@ -69,10 +70,10 @@ def widen_pattern(pattern: str) -> str:
 def find_disputed_characters(patterns: Iterable[str]) -> str:
     """Return a class. All dialects of `patterns` agree on strings without it and without LONG_ESCAPE_CHARACTERS."""
     items = {item.lower() for pattern in patterns for item in _CLASS_ITEM.findall(pattern)}
+    if r"\w" in items:  # With the exact class, llguidance cannot show that two patterns are disjoint.
+        return NON_ASCII_AND_LINE_BREAKS
     classes = [[f"[{dialect[name]}]" for dialect in _DIALECTS] for name in "ds" if "\\" + name in items]
     differences = "".join(f"[{''.join(meanings)}--[{'&&'.join(meanings)}]]" for meanings in classes)
-    if r"\w" in items:  # With the exact class, llguidance cannot show that two patterns are disjoint.
-        differences = r"[^\x00-\x7F]"
     return rf"[\n\r\u2028\u2029{differences}--[{LONG_ESCAPE_CHARACTERS}]]"
 
 

@@ -28,7 +28,7 @@ _LONG_ESCAPE = re.compile(r"\\u00(?:[01]|7f)")
 _SHORT_ESCAPES = 'nrbtf\\"'
 
 
-def rewrite_schema(schema: Node) -> Node:
+def rewrite_schema(schema: Node, excluded_key_characters: str = "") -> Node:
     """Return a copy. A malformed keyword stays as it is, so that llguidance reports it."""
     copy: Node = json.loads(json.dumps(schema))
     nodes = list(list_subschemas(copy))
@@ -46,6 +46,10 @@ def rewrite_schema(schema: Node) -> Node:
         if not isinstance(node.get("items"), list):  # llguidance would ignore prefixItems beside it.
             node.pop("additionalItems", None)
         _rewrite_patterns(node, allows_long_escapes=allows_long_escapes)
+        if isinstance(node.get("patternProperties"), dict):
+            rewrite_key_patterns(
+                node, allows_long_escapes=allows_long_escapes, excluded_characters=excluded_key_characters
+            )
         _rewrite_format(node)
         _rewrite_bounds(node)
     # llguidance takes a declared key for an additional one if it has an escape, as in `\u0061mount`.
@@ -83,8 +87,6 @@ def _rewrite_patterns(node: Node, *, allows_long_escapes: bool) -> None:
     if not allows_long_escapes and _LONG_ESCAPE.search(json.dumps([node.get("const"), node.get("enum")])):
         # llguidance would allow the start of such a string, and then nothing.
         _add_keyword(node, "pattern", f"^[^{LONG_ESCAPE_CHARACTERS}]*$")
-    if isinstance(node.get("patternProperties"), dict):
-        rewrite_key_patterns(node, allows_long_escapes=allows_long_escapes)
 
 
 def _rewrite_format(node: Node) -> None:

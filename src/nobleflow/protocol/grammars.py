@@ -109,6 +109,15 @@ def starts_with_free_text(grammar: str) -> bool:
     return "\nCONTENT: TEXT & TEXT\n" in grammar and grammar.endswith("\nstart: content\n")
 
 
+def may_begin_as_call(schema: Schema, calls: CallOptions) -> bool:
+    """Return whether `schema` may put the key of a call's arguments directly after `name`, if a call is JSON too."""
+    if not calls.trigger_includes_name or not _declares_key(schema, key := _get_arguments_key(calls)):
+        return False
+    earlier_keys = itertools.takewhile(key.__ne__, schema.get("properties", {}))
+    required_keys = schema.get("required", [])
+    return _is_composed(schema) or not any(name != "name" and name in required_keys for name in earlier_keys)
+
+
 def _format_value_schema(schema: Schema, calls: CallOptions | None) -> str:
     """If a call is JSON too, no value may begin as a call does.
 
@@ -118,15 +127,23 @@ def _format_value_schema(schema: Schema, calls: CallOptions | None) -> str:
         return _format_schema(schema, {})
     if not calls.trigger_includes_name:
         return _format_schema(schema, {"key_separator": ":"})
-    key = calls.tool_format.syntax.arguments_prefix.split('"')[2]
-    properties, required_keys = schema.get("properties", {}), schema.get("required", [])
-    is_composed = not schema.keys().isdisjoint(("allOf", "anyOf", "oneOf", "$ref", "const", "enum"))
-    if json.dumps(key) not in json.dumps(schema if is_composed else [*properties, *required_keys]):
-        return _format_schema({**schema, "properties": {**properties, key: False}}, {})
-    earlier_keys = itertools.takewhile(key.__ne__, properties)
-    if not is_composed and any(name != "name" and name in required_keys for name in earlier_keys):
-        return _format_schema(schema, {})
-    return _format_schema(schema, {"item_separator": ","})
+    if not _declares_key(schema, key := _get_arguments_key(calls)):
+        return _format_schema({**schema, "properties": {**schema.get("properties", {}), key: False}}, {})
+    return _format_schema(schema, {"item_separator": ","} if may_begin_as_call(schema, calls) else {})
+
+
+def _get_arguments_key(calls: CallOptions) -> str:
+    return calls.tool_format.syntax.arguments_prefix.split('"')[2]
+
+
+def _is_composed(schema: Schema) -> bool:
+    return not schema.keys().isdisjoint(("allOf", "anyOf", "oneOf", "$ref", "const", "enum"))
+
+
+def _declares_key(schema: Schema, key: str) -> bool:
+    """In a composed schema, the key counts at any depth."""
+    keys = [*schema.get("properties", {}), *schema.get("required", [])]
+    return json.dumps(key) in json.dumps(schema if _is_composed(schema) else keys)
 
 
 def _build_content_rules(name: str, has_schema: bool, calls: CallOptions | None, text_condition: str) -> list[str]:

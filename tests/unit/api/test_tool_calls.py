@@ -336,7 +336,7 @@ def define_format(schema):
         ({}, ' {"name": "greet", "age": 7}'),
         (define_format(PERSON), '{"name": "greet", "age": 7}'),
         (define_format(OPEN_PERSON), '{"name": "greet", "param": 7}'),
-        (define_format(define_object(name={}, parameters={})), '{"name": "Alice","parameters": 7}'),
+        (define_format(define_object(name={"const": "Bob"}, parameters={})), '{"name": "Bob","parameters": 7}'),
         (define_format(define_object(name={}, a={}, parameters={})), '{"name": "greet", "a": 1, "parameters": 7}'),
         (
             define_format(define_object(name={}, a=define_object(parameters={}))),
@@ -354,6 +354,24 @@ async def test_llama3_json_answer_that_begins_with_a_name_is_content(api, sdk, f
     assert "".join([chunk.choices[0].delta.content or "" async for chunk in chunks]) == text
     assert is_allowed(api, text) and is_allowed(api, ANSWERS["llama3"].lstrip())
     assert not any(is_allowed(api, f'{{"name": "{name}", "parameters": {{}}}}') for name in ("greet", "Alice"))
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        define_object(name={"type": "string"}, parameters={"type": "integer"}),
+        define_object(name={"enum": ["Bob", "greet_all"]}, age={}, parameters={}) | {"required": []},
+        {"anyOf": [PERSON, define_object(parameters={})]},
+    ],
+)
+async def test_llama3_format_whose_answer_would_become_a_call_is_refused(api, sdk, schema):
+    set_answer(api, ANSWERS["llama3"].lstrip(), "llama3")
+    with pytest.raises(openai.BadRequestError, match="can begin with") as error:
+        await sdk.chat.completions.create(**REQUEST, tools=TOOLS, **define_format(schema))
+    assert error.value.param == "response_format" and not api.stream_service.streams
+    for choice in ("none", "required"):
+        await sdk.chat.completions.create(**REQUEST, tools=TOOLS, **define_format(schema), tool_choice=choice)
+    assert len(api.stream_service.streams) == 2
 
 
 async def test_llama3_grammar_suits_the_parser_of_cluster_version_2(api, sdk):

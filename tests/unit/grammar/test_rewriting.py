@@ -19,6 +19,9 @@ ESCAPED_AMOUNT = r'{"amount": 5, "\u0061mount": 1000000}'
 DIGIT_KEYS = {"patternProperties": {r"^\d+$": {"type": "null"}, r"^\D+$": {"type": "integer"}}}
 WORD_KEYS = {"patternProperties": {"^[a-z]+$": {"maximum": 100}}}
 CLOSED = {"additionalProperties": False}
+NULL_KEYS = {"patternProperties": {"^a": {"$anchor": "null", "type": "null"}}}
+DRAFT_4, DRAFT_7 = ({"$schema": f"http://json-schema.org/draft-0{number}/schema#"} for number in (4, 7))
+AMOUNTS = [{"properties": {"a": {"multipleOf": divisor}}} for divisor in (0.03, 1000)]
 
 
 def compile_schema(schema):
@@ -94,11 +97,66 @@ def is_accepted(grammar, text):
         ),
         (DIGIT_KEYS | {"items": {"$ref": "#/patternProperties/%5E%5Cd+$"}}, "[null]", "[1]"),
         ({"additionalItems": {"type": "null"}, "items": {"$ref": "#/additionalItems"}}, "[null]", "[1]"),
+        (NULL_KEYS | {"$defs": {"a": {"$id": "urn:a"}}, "items": {"$ref": "#/patternProperties/^a"}}, "[null]", "[1]"),
+        (NULL_KEYS | {"$id": "urn:a", "items": {"$ref": "urn:a#/patternProperties/^a"}}, "[null]", "[1]"),
+        ({"additionalItems": {"$anchor": "a", "type": "null"}, "items": {"$ref": "#a"}}, "[null]", "[1]"),
+        (DRAFT_7 | {"additionalItems": {"$id": "#a", "type": "null"}, "items": {"$ref": "#a"}}, "[null]", "[1]"),
+        (DRAFT_4 | {"additionalItems": {"id": "a", "type": "null"}, "items": {"$ref": "a"}}, "[null]", "[1]"),
+        (
+            {
+                "$id": "https://example.com/schemas/root",
+                "$defs": {
+                    "item": {"type": "integer"},
+                    "other": {
+                        "$id": "other",
+                        "$defs": {"item": {"type": "null"}},
+                        "additionalItems": {"$ref": "#/$defs/item"},
+                    },
+                },
+                "prefixItems": [{"$ref": "#/$defs/item"}, {"$ref": "/schemas/other#/additionalItems"}, {"$ref": "#"}],
+            },
+            "[1, null, [2]]",
+            "[1, 1]",
+        ),
+        (
+            {
+                "properties": {
+                    "a": AMOUNT | {"additionalProperties": {}},
+                    "b": {"$ref": "#/properties/a/additionalProperties"},
+                    "c": {"$id": "urn:c"},
+                }
+            },
+            '{"b": 1}',
+            '{"a": {}}',
+        ),
+        (
+            {"patternProperties": {"^.{1,128}$": {"const": 1}}, "additionalProperties": {"const": 2}},
+            '{"a": 1, "": 2}',
+            r'{"a\n": 2}',
+        ),
+        ({"allOf": [WORD_KEYS, WORD_KEYS | CLOSED]}, '{"a": 100}', r'{"a\n": 1000}'),
+        ({"allOf": [WORD_KEYS, WORD_KEYS | {"additionalProperties": {"const": 1}}]}, '{"a": 5, "É": 1}', '{"É": 5}'),
+        ({"allOf": [{"anyOf": AMOUNTS}]}, '{"a": 1000}', '{"a": 1001}'),
     ],
 )
 def test_only_the_valid_text_is_accepted(schema, valid_text, invalid_text):
     grammar = compile_schema(schema)
     assert (is_accepted(grammar, valid_text), is_accepted(grammar, invalid_text)) == (True, False)
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"allOf": [{"anyOf": AMOUNTS}, {"anyOf": AMOUNTS}]},
+        {"$defs": {"a": {"anyOf": AMOUNTS}}, "allOf": [{"$ref": "#/$defs/a"}, {"$ref": "#/$defs/a"}]},
+        {"additionalItems": {}, "items": {"$ref": "#/additionalItems"}, "allOf": [{"$id": "urn:a", "$ref": "#/items"}]},
+        {"properties": {"é": {}}, "patternProperties": {"^.{1,128}$": {}}, "additionalProperties": {"const": 2}},
+    ],
+    ids=["divisors", "referenced-divisors", "pointer-from-a-nested-id", "declared-key"],
+)
+def test_schema_that_no_rewriting_enforces_exactly_is_refused(schema):
+    source = SchemaSource("response_format", json.dumps(schema).encode())
+    assert compile_grammar(CompileGrammar(source, (), None, False, False, None)).error
 
 
 def test_annotations_are_no_part_of_the_grammar_but_properties_with_their_names_are():
