@@ -171,6 +171,13 @@ async def test_only_tls_is_served_and_operator_routes_stay_private(deployment: D
 
 
 @pytest.mark.parametrize("unit_file", sorted(DEPLOY_DIRECTORY.glob("*.service")), ids=lambda path: path.name)
+def test_unit_that_keeps_failing_never_reaches_the_start_limit(unit_file: Path) -> None:
+    """By default, systemd allows five starts in 10 s."""
+    settings = dict(re.findall(r"(?m)^(\w+)=(.*)", unit_file.read_text()))
+    assert settings.get("StartLimitIntervalSec") == "0" or 5 * float(settings["RestartSec"]) > 10
+
+
+@pytest.mark.parametrize("unit_file", sorted(DEPLOY_DIRECTORY.glob("*.service")), ids=lambda path: path.name)
 def test_systemd_accepts_the_unit_and_the_command_its_flags(unit_file: Path, tmp_path: Path) -> None:
     text = unit_file.read_text().replace("/opt/nobleflow/bin/nobleflow", " ".join(NOBLEFLOW))
     (tmp_path / unit_file.name).write_text(text)
