@@ -33,6 +33,7 @@ from nobleflow.protocol.worker import (
     SPARE_INTERVAL_SECONDS,
     WORKER_PATH,
     ControlFrame,
+    Inquiry,
     Rejected,
     RouterFrame,
     decode_control_frame,
@@ -112,7 +113,7 @@ class _WorkerSocket:
         """None after the upgrade."""
         self._message_parser = MessageParser()
         self._listener: WorkerListener | None = None
-        self._is_closed = False
+        self._is_closed = self._has_inquired = False
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(2 * HANDSHAKE_TIMEOUT_SECONDS, connection.abort)
         connection.max_unsent_bytes = MAX_WRITE_BUFFER_BYTES
@@ -266,7 +267,13 @@ class _WorkerSocket:
         self.reject_if_revoked()
         if not self._endpoint.revocations.is_current(time.monotonic()):
             self._reject(UNCONFIRMED_LIST_MESSAGE)
+        if isinstance(frame, Inquiry) and self._has_inquired:
+            self._reject("only Hello may follow an Inquiry")
         if self._is_closed:
+            return
+        if isinstance(frame, Inquiry):  # The worker is still another router's, and the timeout for Hello applies.
+            self._has_inquired = True
+            self._endpoint.attach_worker(self._credential.worker_id, self).receive_frame(frame)
             return
         self._timer.cancel()
         self._connection.set_urgent(False)

@@ -10,7 +10,7 @@ from zlib import crc32
 
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.cluster.outbox import Outbox, RelayMessage
-from nobleflow.protocol.identifiers import ProcessId, is_same_router
+from nobleflow.protocol.identifiers import ProcessId, get_router_key, is_same_router
 
 PROBE_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 0.3
@@ -97,6 +97,20 @@ class Reachability:
         """Return the live processes of other routers."""
         peers = (peer for peer in self._membership.list_peers() if peer.is_alive)
         return [peer for peer in peers if not is_same_router(peer.info.process_id, self._outbox.local_id)]
+
+    def list_silent_routers(self) -> list[ProcessInfo]:
+        """Return one process of each router that has no live one, and is not retired."""
+        peers = self._membership.list_peers()
+        silent_peers = {get_router_key(peer.info.process_id): peer for peer in peers if not peer.is_alive}
+        if silent_peers:
+            for process_id in (self._outbox.local_id, *(peer.info.process_id for peer in peers if peer.is_alive)):
+                silent_peers.pop(get_router_key(process_id), None)
+        return [peer.info for peer in silent_peers.values() if not peer.is_retired]
+
+    def is_in_minority(self) -> bool:
+        """Return whether at least half of the routers are silent."""
+        alive_count = 1 + len({peer.info.router_id for peer in self.list_remote_peers()})
+        return len(self.list_silent_routers()) >= alive_count
 
     def receive_probe(self, sender_id: ProcessId, probe: Probe) -> None:
         if probe.is_reply:

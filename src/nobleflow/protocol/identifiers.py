@@ -33,6 +33,11 @@ def build_process_id(router_id: str, process_index: int) -> ProcessId:
     return zlib.crc32(router_id.encode()) << 8 | process_index
 
 
+def get_router_key(process_id: ProcessId) -> int:
+    """Return the part of the id that all processes of a router share."""
+    return process_id >> 8
+
+
 def is_same_router(first_process_id: ProcessId, second_process_id: ProcessId) -> bool:
     return first_process_id >> 8 == second_process_id >> 8
 

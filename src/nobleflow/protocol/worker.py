@@ -54,6 +54,9 @@ SPARE_FRAME = msgspec.msgpack.encode(["spare"])
 """Keeps a connection open without Hello, until the worker's router fails."""
 SPARE_INTERVAL_SECONDS = 15.0
 """The longest time between two of them. Proxies close a connection that is idle for 30 s."""
+INQUIRY_TIMEOUT_SECONDS = 3.0
+"""From the dial of an inquiry until its answer."""
+MOVE_HERE_FRAME = msgspec.msgpack.encode(["move_here"])
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Handle = Annotated[int, Meta(ge=0, lt=MAX_JOBS)]
@@ -110,6 +113,15 @@ class Hello(Frame, tag="hello"):
     """Its previous connection fell silent, so its own network may be losing packets."""
     instance_id: Count = 0
     """Random for each run of the worker, which tells a reconnection from a second worker. 0 is unknown."""
+    relays_inquiries: bool = False
+    """It understands `Inquire`."""
+
+
+class Inquiry(Frame, tag="inquiry"):
+    """Precedes `Hello` on the connection that an `Inquire` asked for. The router sends `MoveHere`, or closes it."""
+
+    protocol_version: int
+    payload: bytes
 
 
 class Accepted(Frame, tag="accepted"):
@@ -204,7 +216,7 @@ class CacheReport(Frame, tag="cache"):
     removed_receipts: Annotated[list[Name], Meta(max_length=MAX_CACHE_ENTRIES)]
 
 
-ControlFrame = Hello | Accepted | Refused | Preparing | Notice | Moved | Claim | CacheReport
+ControlFrame = Hello | Inquiry | Accepted | Refused | Preparing | Notice | Moved | Claim | CacheReport
 WorkerFrame = ControlFrame | Report
 
 
@@ -307,6 +319,17 @@ class Move(Frame, tag="move"):
     """A worker that has a spare connection should use it, wherever it leads."""
 
 
+class Inquire(Frame, tag="inquire"):
+    """Open another connection to `router_url`, which this router cannot reach, and send `payload` as an `Inquiry`."""
+
+    router_url: str
+    payload: bytes
+
+
+class MoveHere(Frame, tag="move_here"):
+    """The answer to an `Inquiry`. Send `Hello` on this connection, unless a job has begun since the `Inquire`."""
+
+
 class ClaimResult(Frame, tag="claim_result"):
     receipt: str
     status: ClaimStatus
@@ -349,7 +372,21 @@ class Rejected(Frame, tag="rejected"):
     """Another worker serves with this credential. Each reconnection would lengthen the quarantine of both."""
 
 
-RouterFrame = Welcome | Ping | Prepare | Extend | Assign | Stop | Forget | Move | ClaimResult | Earnings | Rejected
+RouterFrame = (
+    Welcome
+    | Ping
+    | Prepare
+    | Extend
+    | Assign
+    | Stop
+    | Forget
+    | Move
+    | Inquire
+    | MoveHere
+    | ClaimResult
+    | Earnings
+    | Rejected
+)
 
 REPORT_TAG = 0
 """The first byte of a report. No MessagePack array begins with it."""
@@ -451,8 +488,9 @@ class _AnyHello(Frame, tag="hello"):
 
 
 def read_protocol_version(data: bytes) -> int:
-    """Read the first frame of a worker of any version. Raise ValueError or RecursionError if it is no Hello."""
-    return msgspec.msgpack.decode(data, type=_AnyHello).protocol_version
+    """Read the first frame of a worker of any version. Raise ValueError or RecursionError if it cannot be one."""
+    frame: _AnyHello | Inquiry = msgspec.msgpack.decode(data, type=_AnyHello | Inquiry)
+    return frame.protocol_version
 
 
 def _encode_report(report: Report) -> bytes:

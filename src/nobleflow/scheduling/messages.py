@@ -217,6 +217,25 @@ class JobReport(JobMessage, tag="s_report"):
     """The worker accepted a prompt that is too long for the registry's entry of the model."""
 
 
+class ReportAbsence(RelayMessage, tag="s_absence"):
+    """From the receiver of the worker's inquiry: the job's registry cannot reach its leader, and keeps the worker."""
+
+    min_cluster_version: ClassVar[int] = 3
+
+    receipt: str
+    worker_id: str
+    is_available: bool
+    """The worker returns if the leader recalls it."""
+
+
+class ConfirmAbsence(RelayMessage, tag="s_confirm_absence"):
+    min_cluster_version: ClassVar[int] = 3
+
+    receipt: str
+    worker_id: str
+    recalls_worker: bool
+
+
 class RelayRuns(RelayMessage, tag="s_runs"):
     """The new tokens of all jobs whose leaders are in one process."""
 
@@ -275,5 +294,6 @@ RegistryMessage = (
     | ReportTimeout
     | QuarantineWorker
     | UpdateCacheIndex
+    | ConfirmAbsence
 )
-LeaderMessage = OfferSlot | JobReport | RenewJobGroup | RelayRuns
+LeaderMessage = OfferSlot | JobReport | RenewJobGroup | RelayRuns | ReportAbsence

@@ -4,6 +4,7 @@ from functools import partial
 
 from nobleflow.protocol.identifiers import ProcessId, parse_receipt
 from nobleflow.scheduling.messages import (
+    ConfirmAbsence,
     ConfirmJobGroup,
     JobReport,
     LeaderMessage,
@@ -11,6 +12,7 @@ from nobleflow.scheduling.messages import (
     RelayRuns,
     ReleaseJob,
     RenewJobGroup,
+    ReportAbsence,
     StopJob,
 )
 from nobleflow.scheduling.slots.slot_holds import SlotHolds
@@ -66,6 +68,12 @@ class StreamDispatcher:
                 self._table.record_search(message.receipt, registry_id)
                 if registry_id == self._context.outbox.local_id:
                     self._context.outbox.send(registry_id, ReleaseJob(message.receipt, message.worker_id))
+        elif isinstance(message, ReportAbsence):
+            if leader:
+                recalls_worker = leader.receive_absence(message, now)
+                self._context.outbox.send(
+                    registry_id, ConfirmAbsence(message.receipt, message.worker_id, recalls_worker)
+                )
         elif not self._context.handoffs.acquirer.receive_offer(registry_id, message, now):
             self._receive_extra_offer(registry_id, message, now)
 

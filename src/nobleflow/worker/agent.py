@@ -166,6 +166,7 @@ class WorkerAgent:
             shared_context_tokens=profile.shared_context_tokens,
             follows_timeout=self._link.has_timed_out,
             instance_id=self._instance_id,
+            relays_inquiries=True,
         )
 
     def handle_connected(self, url: str, welcome: Welcome) -> None:

@@ -5,6 +5,7 @@ connection number. Two rules keep the worker on that connection: only one Hello 
 Hello is sent, dialing continues until one is answered, even if the older connection still works.
 """
 
+from collections import deque
 from random import Random
 from typing import Protocol
 
@@ -15,8 +16,10 @@ from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
     ROUTER_TIMEOUT_SECONDS,
     Hello,
+    Inquire,
     Move,
     Moved,
+    Prepare,
     Rejected,
     RouterFrame,
     Welcome,
@@ -24,10 +27,11 @@ from nobleflow.protocol.worker import (
     decode_router_frame,
     encode_frame,
 )
+from nobleflow.worker.inquiry import InquiryConnection
 from nobleflow.worker.interface import TIMER_RESOLUTION_SECONDS, Dialer, Timer, Timers
 from nobleflow.worker.refusals import RefusalTracker
 from nobleflow.worker.routers import RouterDirectory
-from nobleflow.worker.spare import SpareKeeper
+from nobleflow.worker.spare import SpareConnection, SpareKeeper
 
 MIN_ATTEMPT_TIMEOUT_SECONDS = 1.0
 MAX_ATTEMPT_TIMEOUT_SECONDS = 10.0
@@ -40,6 +44,8 @@ URGENT_HANDSHAKE_COUNT = 12
 MAX_BACKOFF_SECONDS = 5.0
 MIN_STABLE_CONNECTION_SECONDS = 1.0
 """A connection that ends sooner does not reset the backoff."""
+MAX_OPEN_INQUIRIES = 6
+"""A router sends two a second, and each can take INQUIRY_TIMEOUT_SECONDS."""
 
 
 class LinkListener(Protocol):
@@ -128,6 +134,7 @@ class RouterLink:
         self._timers = timers
         self._random = random
         self._spares = SpareKeeper(directory, dialer, timers, random)
+        self._inquiries: deque[InquiryConnection] = deque()
         self._refusals = RefusalTracker(was_welcomed=directory.was_welcomed)
         self._has_new_credential = False
         """The current connection proves nothing about it."""
@@ -183,6 +190,7 @@ class RouterLink:
     def close(self) -> None:
         self._stop_dialing()
         self._spares.stop()
+        self._close_inquiries()
         if self._current is not None:
             self._current.close(keeps_jobs=False)
             self._current = None
@@ -217,7 +225,11 @@ class RouterLink:
                 self._stop_dialing()
             if isinstance(frame, Welcome):
                 self._record_routers(channel, frame)
+            elif isinstance(frame, Inquire):
+                self._start_inquiry(frame)
             else:
+                if isinstance(frame, Prepare):  # The inquiries have offered a worker without this job.
+                    self._close_inquiries()
                 self._listener.handle_frame(frame)
         elif channel is self._candidate and isinstance(frame, Welcome):
             self._adopt_channel(channel, frame)
@@ -254,7 +266,20 @@ class RouterLink:
         if self._current is None:
             self._listener.handle_disconnected(f"{channel.url}: {reason}")
 
+    def _start_inquiry(self, frame: Inquire) -> None:
+        self._close_inquiries(kept_count=MAX_OPEN_INQUIRIES - 1)
+        url = self._directory.resolve_inquiry_url(frame.router_url)
+        self._inquiries.append(InquiryConnection(self._dialer, url, frame.payload, self._timers, self._move_to_inquiry))
+
+    def _move_to_inquiry(self, inquiry: InquiryConnection) -> None:
+        self._start_dialing(inquiry.url, open_connection=inquiry)
+
+    def _close_inquiries(self, kept_count: int = 0) -> None:
+        while len(self._inquiries) > kept_count:
+            self._inquiries.popleft().close()
+
     def _adopt_channel(self, channel: _Channel, welcome: Welcome) -> None:
+        self._close_inquiries()
         self._attempts.remove(channel)
         self._handshake_count += 1
         self._stop_dialing()
@@ -293,14 +318,19 @@ class RouterLink:
         else:
             self._schedule_silence_check(channel, PING_INTERVAL_SECONDS)
 
-    def _start_dialing(self, preferred_url: str | None = None, prefers_spare: bool = False) -> None:
+    def _start_dialing(
+        self,
+        preferred_url: str | None = None,
+        prefers_spare: bool = False,
+        open_connection: SpareConnection | None = None,
+    ) -> None:
         if self._is_dialing:
             return
         self._is_dialing = True
         self._directory.start_round(preferred_url=preferred_url, last_url=self._current.url if self._current else None)
         if self._clock.monotonic() - self._connected_at >= MIN_STABLE_CONNECTION_SECONDS:
             self._attempt_count = self._handshake_count = 0
-        if spare := self._spares.take_spare(None if prefers_spare else preferred_url):
+        if spare := open_connection or self._spares.take_spare(None if prefers_spare else preferred_url):
             self._start_attempt(spare, spare.url).handle_open()
         elif self._attempt_count < IMMEDIATE_ATTEMPT_COUNT:
             self._dial_router()

@@ -51,6 +51,10 @@ class RouterDirectory:
         """Return the spelling under which a URL from a router is dialed, or None if it must not be."""
         return self._respell_url(url) if url is not None and self._is_allowed(url) else None
 
+    def resolve_inquiry_url(self, url: str) -> str:
+        """If `url` must not be dialed, a configured one may lead to that side of a partition."""
+        return self.resolve_url(url) or self._random.choice(self._configured_urls)
+
     def take_url(self) -> str:
         if not self._untried_urls:
             self._shuffle_urls()

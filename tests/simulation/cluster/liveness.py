@@ -2,6 +2,8 @@
 
 from math import inf
 
+from nobleflow.protocol.timeouts import REPLACEMENT_TIMEOUT_SECONDS
+from nobleflow.streams.leader.phases import Phase
 from tests.simulation.cluster.fault_log import ROUTERS
 from tests.simulation.cluster.timing_checks import RECOVERY_SECONDS
 
@@ -18,7 +20,8 @@ class LivenessMonitor:
     def __init__(self, cluster):
         self._cluster = cluster
         self._free_since = {}
-        self._checked_clients = set()
+        self._idle_since = {}
+        self._partitioned_at = -inf
         self._check_streams()
 
     def _check_streams(self):
@@ -30,30 +33,35 @@ class LivenessMonitor:
             for worker in cluster.workers
             if worker not in faulty_workers and worker.agent.used_slot_count < worker.profile.slot_count
         }
+        self._idle_since = {
+            worker: self._idle_since.get(worker, now) for worker in self._free_since if not worker.agent.used_slot_count
+        }
+        if len(set(map(frozenset, cluster.network.blocked_links))) > 1:
+            self._partitioned_at = now
+        self._record_expiring_searches(now)
         router_fault_ends = [interval.ended_at for interval in cluster.fault_log.intervals if interval.scope == ROUTERS]
         calm_since = max(router_fault_ends, default=-inf) + RECOVERY_SECONDS
         max_stall_seconds = MAX_STALL_SECONDS * (len(faulty_workers) + 1)
         for client in cluster.clients:
             response = client.response
-            if not response.is_event_stream or response.paused_at < inf or client in self._checked_clients:
-                continue
-            if client.end:
-                self._checked_clients.add(client)
-                # Only a response that waited for the end tells when it came.
-                if client.end.reason == "no_replacement" and client.ended_at > response.started_at + 1:
-                    self._check_interruption(client, calm_since)
-            elif response.is_open:
+            if response.is_event_stream and response.paused_at == inf and response.is_open and not client.end:
                 advanced_at = max(response.started_at, *client.token_times[-1:], calm_since)
                 if now - advanced_at > max_stall_seconds:
                     workers = self._list_free_workers(now - max_stall_seconds)
                     worker_ids = [worker.worker_id for worker in workers if not _has_held_epoch(worker, client)]
                     assert not worker_ids, f"{client.receipt} is stalled since {advanced_at}; free: {worker_ids}"
 
-    def _check_interruption(self, client, calm_since):
-        ended_at = client.ended_at
-        if max(calm_since, client.response.started_at) < ended_at - DISCOVERY_SECONDS:
-            workers = self._list_free_workers(ended_at - DISCOVERY_SECONDS)
-            self._cluster.checker.free_worker_ids[client.receipt] = [worker.worker_id for worker in workers]
+    def _record_expiring_searches(self, now):
+        """No fault excuses an interruption, but a worker that writes for one side of a partition stays there."""
+        since = now - DISCOVERY_SECONDS
+        times = self._idle_since if self._partitioned_at > since else self._free_since
+        worker_ids = [worker.worker_id for worker, start_time in times.items() if start_time < since]
+        for process in self._cluster.list_processes():
+            if process.machine.is_running and not process.machine.is_paused:
+                for receipt, leader in process.core._streams.items():
+                    is_expiring = leader._handoff._search_seconds > REPLACEMENT_TIMEOUT_SECONDS - CHECK_INTERVAL_SECONDS
+                    if is_expiring and leader._phase < Phase.ENDING:
+                        self._cluster.checker.free_worker_ids[receipt] = worker_ids
 
     def _list_free_workers(self, since):
         return [worker for worker, free_since in self._free_since.items() if free_since < since]

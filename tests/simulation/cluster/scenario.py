@@ -20,6 +20,7 @@ from tests.simulation.cluster.lasting_faults import run_lasting_faults
 from tests.simulation.cluster.limits import randomize_limits
 from tests.simulation.cluster.liveness import MAX_STALL_SECONDS, LivenessMonitor
 from tests.simulation.cluster.model_changes import run_model_change
+from tests.simulation.cluster.partitions import run_partitions
 from tests.simulation.cluster.timing_checks import (
     check_billing_follows_reader,
     check_handoffs_have_causes,
@@ -199,6 +200,7 @@ SCENARIOS = {
     "attrition": run_attrition,
     "models": run_model_change,
     "lasting": run_lasting_faults,
+    "partitions": run_partitions,
 }
 
 

@@ -7,6 +7,7 @@ from nobleflow.bench.load.stale_agent import StaleWorkerAgent
 from nobleflow.protocol.credentials import HIGHEST_MAX_SLOTS
 from nobleflow.protocol.generation import SIMULATED_MODEL
 from nobleflow.protocol.worker import REPORT_TAG, SPARE_FRAME, decode_router_frame, encode_frame
+from nobleflow.worker.inquiry import InquiryConnection
 from nobleflow.worker.interface import GeneratorProfile, WorkerObserver
 from nobleflow.worker.simulated import SimulatedGenerator
 from nobleflow.worker.simulated_cache import SimulatedCache
@@ -28,6 +29,7 @@ class WorkerLink:
         self.is_urgent = False
         self._unread_input = []
         self._is_spare = isinstance(listener, SpareConnection)
+        self._awaits_inquiry = isinstance(listener, InquiryConnection)
         self._is_agent_open = self._is_router_open = True
         self._upstream = OrderedChannel(process.machine, partial(worker.draw_delay, process.router))
         self._downstream = OrderedChannel(worker.machine, partial(worker.draw_delay, process.router))
@@ -39,7 +41,9 @@ class WorkerLink:
     def send(self, data):
         if data == SPARE_FRAME:
             return
-        if self._is_spare:
+        if self._awaits_inquiry:
+            self._awaits_inquiry = False
+        elif self._is_spare:
             self._is_spare = False
             self._worker.dial_times.append(self._worker.cluster.events.now)
         if not self._worker.behavior:
@@ -164,6 +168,7 @@ class Worker(WorkerObserver):
         self.dial_times = []
         """When it began to connect, or to use its spare connection."""
         self.spare_routers = []
+        self.inquired_routers = []
         self.behavior = []
         """The traits that filter its frames. See behaviors.py."""
         self.has_misbehaved = False
@@ -225,7 +230,7 @@ class Worker(WorkerObserver):
         routers = self.cluster.routers + self.cluster.lost_routers
         router = next(router for router in routers if f"{url}/".startswith(f"{router.url}/"))
         if isinstance(listener, SpareConnection):
-            self.spare_routers.append(router)
+            (self.inquired_routers if isinstance(listener, InquiryConnection) else self.spare_routers).append(router)
             return WorkerLink(self, router.select_process(), listener)
         self.dial_times.append(self.cluster.events.now)
         self.link = WorkerLink(self, router.select_process(), listener)

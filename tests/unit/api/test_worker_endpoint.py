@@ -9,7 +9,9 @@ from nobleflow.protocol.credentials import generate_secrets, sign_api_key, sign_
 from nobleflow.protocol.revocations import UNCONFIRMED_LIST_MESSAGE
 from nobleflow.protocol.worker import (
     MAX_WORKER_FRAME_BYTES,
+    PROTOCOL_VERSION,
     SPARE_FRAME,
+    Inquiry,
     Notice,
     Rejected,
     Stop,
@@ -82,6 +84,20 @@ async def test_connection_without_hello_never_reaches_the_pool(
     rejection = decode_router_frame(await websocket.receive_bytes())
     assert isinstance(rejection, Rejected) and "Hello" in rejection.message
     assert not endpoint.listeners
+
+
+@pytest.mark.parametrize("next_frame", [None, Inquiry(PROTOCOL_VERSION, b"")], ids=["silence", "second inquiry"])
+async def test_inquiry_does_not_attach_the_worker_or_keep_its_connection_open(
+    endpoint: Endpoint, monkeypatch: pytest.MonkeyPatch, next_frame: WorkerFrame | None
+) -> None:
+    monkeypatch.setattr(worker_endpoint, "HANDSHAKE_TIMEOUT_SECONDS", 1000 if next_frame else 1)
+    websocket = await endpoint.connect(sign_worker_credential(SECRETS, "w1"))
+    inquiry = Inquiry(PROTOCOL_VERSION, b"payload")
+    for frame in filter(None, (inquiry, next_frame)):
+        await websocket.send_bytes(encode_frame(frame))
+    rejection = decode_router_frame(await websocket.receive_bytes())
+    assert isinstance(rejection, Rejected) and "Hello" in rejection.message
+    assert endpoint.listeners["w1"].frames == [inquiry]
 
 
 async def test_fragments_with_a_ping_between_them_form_one_message(endpoint: Endpoint) -> None:

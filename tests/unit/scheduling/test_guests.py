@@ -17,7 +17,9 @@ def create_guest_table():
     dependencies.histories.get_history.return_value = history
     jobs = {"first": Mock(lease=Mock(source_id=LEADER_ID)), "second": Mock(lease=Mock(source_id=None))}
     session = Mock(worker=Mock(worker_id=WORKER_ID, history=history, jobs=jobs, connected_at=0.0))
-    table = UnservedModelWorkers(dependencies.membership, dependencies.histories, dependencies.move_worker, Random(0))
+    table = UnservedModelWorkers(
+        dependencies.membership, dependencies.histories, dependencies.inquiries, dependencies.move_worker, Random(0)
+    )
     return table, dependencies, session
 
 

@@ -29,7 +29,7 @@ from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage.interface import Storage, StorageCompletion
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import LedgerPort
 from nobleflow.protocol.pauses import Pause, PauseDetector
 from nobleflow.protocol.streams import Assignment, NewStream
@@ -193,7 +193,7 @@ class RouterCore:
             CacheDeletions(membership),
         )
         self._registry = WorkerRegistry(
-            self._sessions, info, membership, self._reachability, vocabularies.by_model, random
+            self._sessions, info, membership, self._reachability, cluster_version, vocabularies.by_model, random
         )
         directory, slots = self._registry.directory, self._registry.slots
         search_budget = PassBudget(clock, host, self._send_messages)
@@ -397,7 +397,8 @@ class RouterCore:
         self._allocator.check_followers(now)
         if self._allocator.has_quorum != had_quorum:
             self._publish_load()
-        self._registry.is_in_minority = self._is_in_minority()
+        self._registry.has_ledger = self._ledger.get_outage_seconds() <= LEDGER_TIMEOUT_SECONDS
+        self._registry.is_in_minority = self.is_in_minority() and not self._has_reachable_stream()
         self._registry.check_timeouts(workers_read_at, now)
         if pauses.has_paused_long:
             self._reader_registry.handle_long_pause(pauses.check_interval_seconds, now)
@@ -478,6 +479,10 @@ class RouterCore:
             "recovery": self.journal.is_recovered(),
         }
         return [name for name, has_passed in checks.items() if not has_passed]
+
+    def is_in_minority(self) -> bool:
+        """Return whether this process reaches neither the ledger nor most routers."""
+        return not self._registry.has_ledger and self._reachability.is_in_minority()
 
     def get_load(self) -> ProcessLoad:
         """For operators, who know a pool by the name of its model."""
@@ -628,6 +633,7 @@ class RouterCore:
             segment.close_if_settled()
         self._adapt_batching()
         self._registry.slots.check_pools(now)
+        self._registry.demands.publish_demand(self._acquirer, now)
         self._sessions.cache_index.remove_expired_prompts(now)
         self._sessions.cache_deletions.check_timeouts(now)
         if self._drain is None:
@@ -659,16 +665,9 @@ class RouterCore:
         self._registry.refresh_router_urls()
         self._membership.publish_load(load)
 
-    def _is_in_minority(self) -> bool:
-        if self._ledger.get_outage_seconds() <= LEDGER_TIMEOUT_SECONDS:
-            return False
-        peers = [peer for peer in self._membership.list_peers() if not peer.is_retired]
-        local_id = self._outbox.local_id
-        alive_count = count_routers((local_id, *(peer.info.process_id for peer in peers if peer.is_alive)))
-        if 2 * alive_count >= count_routers((local_id, *(peer.info.process_id for peer in peers))):
-            return False
-        loads = self._build_load(), *(peer.load for peer in peers if peer.is_alive)
-        return not any(load.stream_count for load in loads)
+    def _has_reachable_stream(self) -> bool:
+        loads = self._build_load(), *(peer.load for peer in self._membership.list_peers() if peer.is_alive)
+        return any(load.stream_count for load in loads)
 
     def _detect_pause(self, now: float, *, is_timer: bool) -> None:
         if (pause := self._pauses.detect_pause(now, is_timer=is_timer)) is Pause.LONG:

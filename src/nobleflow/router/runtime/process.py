@@ -529,7 +529,10 @@ class RouterProcess:
         if self._api_context.revocations.confirmed_at == -inf:
             failed_checks.append("revocations")
         # While no router has the ledger, all stay ready, so that a load balancer still lets readers resume.
-        if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS and self._revocation_sync.has_peer_with_ledger():
+        # A minority cannot tell whether the others have it, and must not attract their requests.
+        if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS and (
+            self._revocation_sync.has_peer_with_ledger() or self._core.is_in_minority()
+        ):
             failed_checks.append("ledger")
         if self._moderation_monitor.has_failed_check:
             failed_checks.append("moderation")

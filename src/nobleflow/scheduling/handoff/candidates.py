@@ -229,9 +229,9 @@ class Candidates:
     def is_search_exhausted(self, now: float) -> bool:
         return now - self._searched_since > EXHAUSTION_SECONDS
 
-    def may_get_used_slot(self) -> bool:
+    def may_get_used_slot(self, *failed_worker_ids: str) -> bool:
         """Return whether the end of another stream may free a slot that this one can use."""
-        excluded_ids = [*self._list_replaced_worker_ids(), *self.attempts.list_lasting_exclusions()]
+        excluded_ids = [*self._list_replaced_worker_ids(), *self.attempts.list_lasting_exclusions(), *failed_worker_ids]
         return self._context.directory.has_used_slot(self.pool_key, excluded_ids)
 
     def build_slot_request(self, query: SlotQuery, primary: JobProxy | None, slack_seconds: float = 0.0) -> RequestSlot:

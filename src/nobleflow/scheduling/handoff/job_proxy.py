@@ -42,6 +42,7 @@ _PREDICTION_TOLERANCE = 3
 _DEADLINE_MARGIN_SECONDS = 3.0
 _RESEND_INTERVAL_SECONDS = 0.15
 _TEMPLATE_TOKEN_ALLOWANCE = 4096
+_LATE_CONDITIONS = ("silent", "overdue", "stalled")
 
 
 class ManagedStream(Protocol):
@@ -135,6 +136,8 @@ class JobProxy:
     """When `AssignJob` should leave to arrive as the prefill ends, by the latest report."""
     is_prepared: bool = False
     is_failure_recorded: bool = False
+    has_failed_while_unread: bool = False
+    """It was late when a reader returned to its stream, and has not recovered since."""
     was_delayed: bool = False
     """A router was slow while it was a candidate, so its failure says little about its worker."""
     decodes: bool = False
@@ -282,6 +285,9 @@ class JobProxy:
     def assume_loss(self) -> None:
         self.refusal = self.refusal or "unknown_job"
 
+    def record_reader_return(self) -> None:
+        self.has_failed_while_unread |= self.condition in _LATE_CONDITIONS
+
     def mark_failure_recorded(self) -> None:
         self.is_failure_recorded = True
 
@@ -290,6 +296,8 @@ class JobProxy:
 
     def set_condition(self, condition: Condition, now: float) -> None:
         self._revoke_grant()
+        if self.has_failed_while_unread:
+            self.has_failed_while_unread = condition in (*_LATE_CONDITIONS, "detached", "lost")
         if condition == "detached":
             self.detached_at = now
         if condition != self.condition and self.condition != "invalid":

@@ -28,7 +28,7 @@ from nobleflow.scheduling.handoff.pool_size import PoolSizeBound
 from nobleflow.scheduling.handoff.standby import WarmStandby
 from nobleflow.scheduling.handoff.states import RULES, STATE_BY_CONDITION, PromotionRule, Rule, State
 from nobleflow.scheduling.handoff.token_wait import TokenWait
-from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, StopJob
+from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, ReportAbsence, StopJob
 from nobleflow.scheduling.slots.acquisition import SlotSeeker
 from nobleflow.scheduling.trust.verdicts import SearchStage, decide_verdict, needs_more_workers
 
@@ -154,6 +154,8 @@ class Handoff:
                 self._min_progress_deadline = now + extension_seconds
             self._search_seconds = min(self._search_seconds, REPLACEMENT_TIMEOUT_SECONDS - extension_seconds)
             self._slot_kept_until = -inf
+            if self._primary and self._stream.has_lent_slot:
+                self._primary.record_reader_return()
         else:
             self._paused_at = now
             if expects_reader and not self._stream.next_offset:
@@ -282,6 +284,15 @@ class Handoff:
             for job in (self.standby.job, *self._candidates.jobs):
                 if job and report.is_restored and job.worker_id == report.worker_id:
                     job.set_condition("detached", now)  # Its acceptance may still be on the way from its old registry.
+
+    def receive_absence(self, report: ReportAbsence) -> bool:
+        """Return whether the worker should return. The stream does not wait for one that cannot."""
+        primary = self._primary
+        if not (primary and primary.worker_id == report.worker_id and primary.condition == "detached"):
+            return False
+        if self._wait.is_needed and not report.is_available:
+            primary.continue_condition(REATTACHMENT_TIMEOUT_SECONDS)
+        return self._wait.is_needed and report.is_available
 
     def use_slot(self, registry_id: ProcessId, offer: OfferSlot, now: float) -> None:
         self._candidates.add_job(registry_id, offer, self._primary, now)
@@ -628,7 +639,8 @@ class Handoff:
         if (primary := self._primary) is None:
             return self._has_released_first_slot or self._stream.has_lent_slot
         was_unread = primary.report is not None and primary.report.priority is Priority.UNREAD
-        return primary.refusal == "preempted" and (was_unread or self._stream.has_lent_slot)
+        is_lent = was_unread or primary.has_failed_while_unread or self._stream.has_lent_slot
+        return primary.refusal == "preempted" and is_lent
 
     def _describe_cause(self, state: State) -> str:
         primary = self._primary
@@ -746,9 +758,19 @@ class Handoff:
             and self._candidates.may_get_used_slot()
         )
 
-    def _end_search(self, now: float) -> EndStream:
+    def _end_search(self, now: float) -> EndStream | None:
         if end := self._find_agreed_end(SearchStage.TIMED_OUT, now):
             return end
-        stream = self._stream
+        stream, primary = self._stream, self._primary
+        if (
+            primary
+            and primary.has_failed_while_unread
+            and primary.refusal in (None, "unknown_job")
+            and self._candidates.may_get_used_slot(primary.worker_id)
+        ):
+            # The stream lost its slot in its reader's absence, although the worker's connection stayed open.
+            primary.send_stop()
+            primary.assume_preemption()
+            return None
         logger.warning("no replacement was found", extra={"receipt": stream.receipt, "offset": stream.next_offset})
         return EndStream("no_replacement")

@@ -85,6 +85,7 @@ class SlotAcquirer:
         self.acquisitions: dict[str, _Acquisition] = {}
         """By receipt."""
         self._skipped_until: dict[tuple[ProcessId, str, Priority], float] = {}
+        self._unanswered_ids: set[ProcessId] = set()
         self._renewal_registry_ids: dict[str, ProcessId] = {}
         """By pool key, the process that gets the next priority stream, because its offer `needs_renewal_stream`."""
         self._queued_acquisitions: list[_Acquisition] = []
@@ -177,6 +178,19 @@ class SlotAcquirer:
     def awaits_offer(self, receipt: str, registry_id: ProcessId) -> bool:
         return (acquisition := self.acquisitions.get(receipt)) is not None and registry_id in acquisition.awaited_ids
 
+    def list_required_requests(self, *, started_before: float) -> list[RequestSlot]:
+        """Return those of accepted streams that have no other slot to wait for."""
+        return [
+            acquisition.request
+            for acquisition in self.acquisitions.values()
+            if acquisition.policy.uses_headroom and acquisition.started_at < started_before
+        ]
+
+    def take_unanswered_ids(self) -> set[ProcessId]:
+        """Return the pools that have not answered a request in time since the last call."""
+        process_ids, self._unanswered_ids = self._unanswered_ids, set()
+        return process_ids
+
     def advance_queued(self, now: float) -> None:
         """Those that already wait precede the new ones, unless many do and they have just been repeated."""
         if self._deferred_read_at is not None:
@@ -228,6 +242,7 @@ class SlotAcquirer:
         if offer.worker_id is None:
             if now < acquisition.next_wave_at:
                 return
+            self._unanswered_ids |= acquisition.awaited_ids
             for process_id in acquisition.awaited_ids:
                 self._skip_pool(process_id, request, now)
             wave = self._select_wave(acquisition, now)

@@ -9,7 +9,7 @@ from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 from math import inf
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
@@ -19,6 +19,7 @@ from nobleflow.scheduling.policy.gaps import GAP_MEMORY_SECONDS
 from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 
 _TOPIC = "quarantine"
+_REDUCTION_TOPIC = "quarantine_reduction"
 _MAX_HISTORY_COUNT = 50_000
 _STANDBYS_PER_ANSWER = 3
 _INITIAL_RENEWAL_STREAM_COUNT = 2
@@ -130,6 +131,14 @@ class WorkerHistory:
         return is_counted
 
 
+class QuarantineReduction(Struct, array_like=True, gc=False):
+    """Only the worker's registry sees its answers end, and any leader may start its next quarantine."""
+
+    worker_id: str
+    quarantine_count: int
+    doubling_count: int
+
+
 class HistoryTable:
     def __init__(self, outbox: Outbox, membership: MembershipView) -> None:
         self._outbox = outbox
@@ -138,6 +147,7 @@ class HistoryTable:
         self.quarantine_counts: Counter[str] = Counter()
         """By cause, the quarantines that this process started."""
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
+        membership.subscribe_to_topic(_REDUCTION_TOPIC, self._receive_reduction)
 
     def get_history(self, worker_id: str) -> WorkerHistory:
         history = self._histories.setdefault(worker_id, WorkerHistory())
@@ -152,6 +162,19 @@ class HistoryTable:
     def find_quarantined_workers(self) -> dict[str, WorkerHistory]:
         """Include those whose quarantine has ended."""
         return {worker_id: history for worker_id, history in self._histories.items() if history.quarantine_count}
+
+    def record_completed_job(self, worker_id: str, history: WorkerHistory, now: float, *, is_empty: bool) -> None:
+        previous_count = history.doubling_count
+        history.record_completed_job(now, is_empty=is_empty)
+        if history.doubling_count < previous_count:
+            reduction = QuarantineReduction(worker_id, history.quarantine_count, history.doubling_count)
+            self._membership.announce_to_peers(_REDUCTION_TOPIC, msgpack.encode(reduction))
+
+    def _receive_reduction(self, data: bytes) -> None:
+        reduction = msgpack.decode(data, type=QuarantineReduction)
+        history = self.find_history(reduction.worker_id)
+        if history and history.quarantine_count <= reduction.quarantine_count:
+            history.doubling_count = min(history.doubling_count, reduction.doubling_count)
 
     def publish_quarantine(self, message: QuarantineWorker, now: float) -> None:
         """Apply a quarantine that this process has decided, and tell every other."""

@@ -12,6 +12,7 @@ from nobleflow.protocol.timeouts import REPLACEMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.config import REATTACHMENT_TIMEOUT_SECONDS
 from nobleflow.scheduling.messages import Priority
 from nobleflow.scheduling.workers.context import SessionContext
+from nobleflow.scheduling.workers.inquiries import InquirySender
 from nobleflow.scheduling.workers.job import Job
 from nobleflow.scheduling.workers.session import WorkerSession
 
@@ -40,12 +41,14 @@ class Evacuation:
         context: SessionContext,
         membership: MembershipView,
         reachability: Reachability,
+        inquiries: InquirySender,
         move_worker: WorkerMover,
         get_session: Callable[[Job], WorkerSession],
     ) -> None:
         self._context = context
         self._membership = membership
         self._reachability = reachability
+        self._inquiries = inquiries
         self._move_worker = move_worker
         self._get_session = get_session
         self._quorum_lost_at = inf
@@ -102,7 +105,10 @@ class Evacuation:
             return
         # A restored job has no priority. But by then the other side has kept the worker, if the job has a reader.
         is_unread = job.priority is Priority.UNREAD or moving_seconds > 2 * REATTACHMENT_TIMEOUT_SECONDS
-        if (has_returned or is_unread) and self._has_jobs_on_both_sides(session, job, now, includes_unread=is_unread):
+        if (session.was_requested and confirmed_at == -inf) or (
+            (has_returned or is_unread) and self._has_jobs_on_both_sides(session, job, now, includes_unread=is_unread)
+        ):
+            self._inquiries.record_absence(session, job, now)
             return
         members = self._reachability.list_serving_routers(job.receipt)
         # A router without the worker's model accepts it only until its jobs have ended.

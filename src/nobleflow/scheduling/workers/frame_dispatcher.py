@@ -11,6 +11,7 @@ from nobleflow.protocol.worker import (
     Claim,
     ControlFrame,
     Hello,
+    Inquiry,
     Moved,
     Notice,
     Preparing,
@@ -26,6 +27,8 @@ class SessionOwner(Protocol):
     def open_session(self, worker_id: str, hello: Hello, connection: WorkerConnection) -> WorkerSession | Rejected: ...
 
     def close_session(self, session: WorkerSession, *, keeps_jobs: bool) -> None: ...
+
+    def answer_inquiry(self, worker_id: str, inquiry: Inquiry, connection: WorkerConnection) -> None: ...
 
     def parse_reports(self) -> None: ...
 
@@ -75,6 +78,9 @@ class FrameDispatcher:
     def _receive_hello(self, frame: ControlFrame) -> None:
         if self._is_rejected:
             return
+        if isinstance(frame, Inquiry):
+            self._owner.answer_inquiry(self._worker_id, frame, self._connection)
+            return
         if not isinstance(frame, Hello):
             raise ProtocolError(f"the first frame must be Hello, not {type(frame).__name__}")
         for status in frame.jobs:
@@ -109,7 +115,7 @@ class FrameDispatcher:
             case Moved():
                 self._owner.close_session(session, keeps_jobs=True)
             case _:
-                raise ProtocolError("Hello is allowed only as the first frame")
+                raise ProtocolError(f"{type(frame).__name__} is allowed only as the first frame")
 
     def _admit_claim(self, now: float) -> bool:
         """A claim beyond the rate gets no answer. It moves no money, so the worker loses nothing by asking again."""

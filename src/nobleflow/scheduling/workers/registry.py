@@ -14,10 +14,12 @@ from nobleflow.dataplane.pings import build_due_pings
 from nobleflow.dataplane.reviews import NO_SAMPLE, ReviewEvent, check_workers
 from nobleflow.protocol.generation import ModelConfig
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.protocol.vocabulary import Vocabulary
 from nobleflow.protocol.worker import (
     PING_INTERVAL_SECONDS,
     Hello,
+    Inquiry,
     Move,
     Ping,
     Rejected,
@@ -30,6 +32,7 @@ from nobleflow.scheduling.interface import WorkerConnection, WorkerListener
 from nobleflow.scheduling.messages import (
     AssignJob,
     ClassifyJob,
+    ConfirmAbsence,
     ConfirmJobGroup,
     ExtendJob,
     JobMessage,
@@ -40,6 +43,7 @@ from nobleflow.scheduling.messages import (
     RelayRuns,
     ReleaseJob,
     RenewJob,
+    ReportAbsence,
     ReportPayment,
     ReportTimeout,
     RequestSlot,
@@ -50,10 +54,14 @@ from nobleflow.scheduling.policy.losses import SILENT_LOSS_SECONDS
 from nobleflow.scheduling.slots.allocator import SlotAllocator
 from nobleflow.scheduling.slots.directory import PoolDirectory
 from nobleflow.scheduling.slots.pool import WorkerPool
+from nobleflow.scheduling.slots.unmet_demand import DemandTable
 from nobleflow.scheduling.workers.context import SessionContext
 from nobleflow.scheduling.workers.evacuation import Evacuation
 from nobleflow.scheduling.workers.frame_dispatcher import FrameDispatcher
+from nobleflow.scheduling.workers.inquiries import InquirySender
+from nobleflow.scheduling.workers.inquiry_responder import InquiryResponder
 from nobleflow.scheduling.workers.job import Job
+from nobleflow.scheduling.workers.lending import WorkerLender
 from nobleflow.scheduling.workers.session import WorkerSession, describe_duplicate
 from nobleflow.scheduling.workers.silence import SilenceReview
 from nobleflow.scheduling.workers.unserved_models import UnservedModelWorkers
@@ -76,6 +84,7 @@ class WorkerRegistry:
         info: ProcessInfo,
         membership: MembershipView,
         reachability: Reachability,
+        cluster_version: ClusterVersion,
         vocabularies: Mapping[str, Vocabulary],
         random: Random,
     ) -> None:
@@ -89,14 +98,22 @@ class WorkerRegistry:
         self.pools: dict[str, WorkerPool] = {}
         self._guest_pool = WorkerPool(self._config, _OTHER_MODEL, info.process_id, context.ingress.workers)
         """The workers of a model that this process does not serve. They only finish the jobs that they brought."""
-        self._guests = UnservedModelWorkers(membership, context.histories, self.move_worker, random)
         self.directory = PoolDirectory(self.pools, membership, context.cache_index)
+        self.demands = DemandTable(info.process_id, membership, reachability, context.clock)
+        inquiries = InquirySender(reachability, self.directory, cluster_version, random)
+        self._responder = InquiryResponder(context.outbox, self.demands)
+        self._lender = WorkerLender(
+            info.process_id, membership, reachability, self.demands, inquiries, self.move_worker, random
+        )
+        self._guests = UnservedModelWorkers(membership, context.histories, inquiries, self.move_worker, random)
         self._router_urls = {self._guest_pool: RouterUrls(info, membership, None, random)}
         """Also of the pools of removed models, whose workers are guests."""
-        self._evacuation = Evacuation(context, membership, reachability, self.move_worker, self._get_session)
+        self._evacuation = Evacuation(context, membership, reachability, inquiries, self.move_worker, self._get_session)
+        self._cluster_version = cluster_version
         self._silences = SilenceReview()
         self.sessions: dict[str, WorkerSession] = {}
         self.accepts_workers = False
+        self.has_ledger = True
         self.is_in_minority = False
         """This process reaches neither the ledger nor most routers, and its side has no open stream."""
         self.slots = SlotAllocator(self._config, info.process_id, self.directory, self.sessions, random)
@@ -170,6 +187,7 @@ class WorkerRegistry:
         now = self._context.clock.monotonic()
         pool = self._guest_pool if model_rejection else self.pools[self._pool_keys[hello.model]]
         session = self.sessions[worker_id] = WorkerSession(self._context, pool, worker_id, hello, connection)
+        session.was_requested = worker_id in self._responder.requested_worker_ids
         pool.add_worker(session.worker, now)
         self._assign_role(session, now)
         if now < session.worker.history.quarantined_until:
@@ -182,6 +200,13 @@ class WorkerRegistry:
         for status in hello.jobs:
             session.restore_job(status, now)
         return session
+
+    def answer_inquiry(self, worker_id: str, inquiry: Inquiry, connection: WorkerConnection) -> None:
+        if self.accepts_workers and self._cluster_version.allows_type(ReportAbsence):
+            now = self._context.clock.monotonic()
+            self._responder.answer_inquiry(worker_id, inquiry, connection, self.pools, now, has_ledger=self.has_ledger)
+        else:
+            connection.close()
 
     def close_session(self, session: WorkerSession, *, keeps_jobs: bool) -> None:
         if session.is_closed:
@@ -271,6 +296,8 @@ class WorkerRegistry:
             self._context.leases.confirm_group(sender_id, message.refused_ids, now)
         elif isinstance(message, UpdateCacheIndex):
             self._context.cache_index.receive_update(sender_id, message, now)
+        elif isinstance(message, ConfirmAbsence):
+            self._responder.receive_confirmation(message, now)
         elif isinstance(message, ReportTimeout):
             self._record_timeout(message, now)
         elif isinstance(message, QuarantineWorker):
@@ -394,7 +421,9 @@ class WorkerRegistry:
             self._renew_lease(self._get_session(job), job, now)
         self._silences.confirm_silences(self.sessions.values(), now)
         self._evacuation.check_silent_leaders(read_at, now)
+        self._responder.check_timeouts(now)
         if not self.slots.is_draining:
+            self._lender.lend_workers(self.sessions.values(), now, has_ledger=self.has_ledger)
             self._evacuation.check_quorum(
                 self.sessions.values(), now, has_quorum=self.accepts_workers, is_in_minority=self.is_in_minority
             )

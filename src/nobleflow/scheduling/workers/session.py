@@ -1,5 +1,7 @@
 """One worker's connection after its `Hello`: applies its frames, and the commands of its jobs' leaders."""
 
+from math import inf
+
 import msgspec
 
 from nobleflow.cluster.lease import SourceLease
@@ -95,6 +97,9 @@ class WorkerSession:
         self.is_closed = False
         self.advertised_urls = AdvertisedUrls([], None)
         self.next_move_at, self.move_count = now, 0
+        self.inquired_at = -inf
+        self.was_requested = False
+        """It moved here because this process answered its inquiry."""
 
     def defer_frame(self, frame: RouterFrame) -> None:
         """Send it with the next `Ping` or `Prepare`, which saves a write. No stream may wait for it."""
@@ -357,7 +362,8 @@ class WorkerSession:
         elif job.is_stalled:
             outbox.send(outbox.local_id, ReportTimeout(worker.worker_id, "no_progress"))
         elif job.has_sent_last_token or is_completed:
-            worker.history.record_completed_job(now, is_empty=job.next_offset <= job.prefix_token_count)
+            is_empty = job.next_offset <= job.prefix_token_count
+            self._context.histories.record_completed_job(worker.worker_id, worker.history, now, is_empty=is_empty)
             self.pool.update_free_slots(worker)
 
     def suspend_offers(self, until: float) -> None:

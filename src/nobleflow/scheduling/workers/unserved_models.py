@@ -9,6 +9,7 @@ from nobleflow.cluster.pool_load import matches_pool_key
 from nobleflow.protocol.generation import compute_fingerprint_digest
 from nobleflow.scheduling.trust.history import HistoryTable
 from nobleflow.scheduling.workers.evacuation import WorkerMover
+from nobleflow.scheduling.workers.inquiries import InquirySender
 from nobleflow.scheduling.workers.session import WorkerSession
 
 _TOPIC = "guest_move"
@@ -32,9 +33,15 @@ class _Guest:
 
 class UnservedModelWorkers:
     def __init__(
-        self, membership: MembershipView, histories: HistoryTable, move_worker: WorkerMover, random: Random
+        self,
+        membership: MembershipView,
+        histories: HistoryTable,
+        inquiries: InquirySender,
+        move_worker: WorkerMover,
+        random: Random,
     ) -> None:
         self._membership = membership
+        self._inquiries = inquiries
         self._move_worker = move_worker
         self._random = random
         self._guests: dict[WorkerSession, _Guest] = {}
@@ -89,17 +96,22 @@ class UnservedModelWorkers:
                 self._membership.announce_to_peers(_ARRIVAL_TOPIC, worker_id.encode())
 
     def _move_guest(self, session: WorkerSession, guest: _Guest, now: float) -> None:
-        if not session.worker.history.allows_guest_move(now):
-            return
-        urls = [
-            peer.info.worker_url
+        """After a move that is not known to have succeeded, the target must first confirm that the next one will."""
+        targets = [
+            (peer.info.worker_url, key)
             for peer in self._membership.list_serving_peers()
-            if any(matches_pool_key(key, guest.model, guest.fingerprint_digest) for key in peer.load.pools)
+            for key in peer.load.pools
+            if matches_pool_key(key, guest.model, guest.fingerprint_digest)
         ]
-        if urls:
+        if not targets:
+            return
+        url, pool_key = self._random.choice(targets)
+        if session.worker.history.allows_guest_move(now):
             self._record_move(session.worker.worker_id, now)
             self._membership.announce_to_peers(_TOPIC, session.worker.worker_id.encode())
-            self._move_worker(session, self._random.choice(urls), now)
+            self._move_worker(session, url, now)
+        else:
+            self._inquiries.offer_guest(session, url, pool_key, now)
 
 
 def _reaches_all_leaders(session: WorkerSession) -> bool:

@@ -20,10 +20,15 @@ from nobleflow.protocol.streams import Assignment, ClosePolicy, DoneReason, Inte
 from nobleflow.protocol.timeouts import REATTACHMENT_SECONDS
 from nobleflow.protocol.worker import FINISH_REASONS
 from nobleflow.scheduling.handoff import EndStream, Handoff, StartEpoch
-from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority
+from nobleflow.scheduling.messages import JobReport, OfferSlot, Priority, ReportAbsence
 from nobleflow.streams.billing.audits import describe_answer
 from nobleflow.streams.billing.caller import Caller
-from nobleflow.streams.billing.caller_states import ReaderPresence, ReceiptEvent, ReceiptState, SlotState
+from nobleflow.streams.billing.caller_states import (
+    ReaderPresence,
+    ReceiptEvent,
+    ReceiptState,
+    SlotState,
+)
 from nobleflow.streams.billing.partial_reservation import PartialReservation
 from nobleflow.streams.billing.settlement import build_settlement
 from nobleflow.streams.leader.context import LeaderContext, RecordSink
@@ -586,7 +591,9 @@ class StreamLeader:
             self._reported_epoch = 0
         if is_preemptible != was_preemptible:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if is_preemptible else -1)
-        if is_preemptible and self.state.has_lent_slot:
+        # A new leader waits for the readers of its predecessor, but a slot that was already lent stays so.
+        is_unread = caller.slot_state is SlotState.HELD and caller.presence is ReaderPresence.ABSENT
+        if (is_preemptible or is_unread) and self.state.has_lent_slot:
             self._handoff.set_slot_priority(Priority.UNREAD, caller.compute_unread_seconds(now), now)
         else:
             self._handoff.set_slot_priority(Priority.HANDOFF, 0.0, now)
@@ -676,6 +683,12 @@ class StreamLeader:
         if not self._handoff.apply_standby_progress(registry_id, report, now):
             self._handoff.receive_report(registry_id, report, now)
             self.advance_handoff(now)
+
+    def receive_absence(self, report: ReportAbsence, now: float) -> bool:
+        """Return whether the worker should return."""
+        recalls_worker = self._handoff.receive_absence(report)
+        self.advance_handoff(now)
+        return recalls_worker
 
     def handle_link_reset(self, process_id: ProcessId, now: float) -> None:
         if self._handoff.has_job_at(process_id):
