@@ -34,6 +34,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Searches for slots](slot-searches.md) | Bounding their work, a late stop, and the quarantines at the peak |
 | [The priority tier](priority-tier.md) | Its permission, its standby and its cost for other streams |
 | [Worker trust](worker-trust.md) | What a router believes of a worker, and what it blames on one |
+| [Shared limits](shared-limits.md) | Tables that neighbors merge, so that a limit holds at every process and after a restart |
 | [Audits](audits.md) | A sample that the ledger keeps, what confirms a failure, and pay that only later passes release |
 | [Reversals](reversals.md) | Convictions and pardons that cannot create credits |
 | [Scoring for audits](audit-scoring.md) | Margins from one prefill, the library that computes it, the limits, and what the worker's own draw costs |

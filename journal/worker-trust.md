@@ -27,8 +27,8 @@ correct workers were blamed for what a prompt or a router had caused. The first 
 
 The bound alone was not enough on paper. The cost of a slot was divided by the declared count, so even 8 slots made a worker the
 cheapest, and a quiet pool gives every prompt to its cheapest worker. Slots beyond the pool's median now lower no cost, and a
-worker's share of the pool's recent prompts raises it. A process keeps this history in memory, by worker id. A worker that visits
-every process gets the starting allowance at each; the ledger could close that gap, at the cost of a read for each `hello`.
+worker's share of the pool's recent prompts raises it. A process keeps this history in memory, by worker id. A worker that visited
+every process got the starting allowance at each, until they [shared it](shared-limits.md).
 
 A declared decode speed still won prompts, because the first measurement was averaged with it. Its test passed only by its seed: over
 eight seeds, one liar among 30 workers got 13 to 25 of 300 prompts. That mean now starts no lower than the pool's median or the

@@ -53,8 +53,12 @@ workers that lie in a row can end a stream and limit its wallet. Speed was not m
 ## What remains
 
 Concurrent prompts have no common bound if they and their words are short, or crash a server after their acceptance. No such prompt is
-known, and permits until the first token would serialize a wallet's prefills. Workers of earlier releases send no
-report. A router that starts later does not know the limit, and a leader that cannot reach the coordinator needs no permit.
+known. Workers of earlier releases send no report, and a leader that cannot reach the coordinator needs no permit. A router that starts later
+[gets the limit from its neighbors](../shared-limits.md).
+
+Keeping the permit until the first token was tried in the simulator, with 20 workers and ten concurrent prompts of 20,000 tokens (one run each). Prompts that
+crash the prefill then harmed 4 workers instead of 20. But valid ones ended after 30 to 301 s instead of 31 s each, while 19 workers were idle, and short prompts
+still had no bound. It was not kept.
 
 Long prompts that wait for a permit hold idle slots, so other wallets can get 429. That breaks no promise: a slot must
 be held for each accepted stream, and those slots count toward the wallet's share.

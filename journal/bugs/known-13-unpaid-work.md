@@ -15,8 +15,8 @@ An undelivered answer is free, and nothing counted a wallet's unpaid tokens.
 
 ## Fix
 
-Each process counts a wallet's discarded tokens minus its charged ones, and halves that every 10 minutes. Above 4,096,
-the wallet gets only one non-streaming request at a time there. Streaming requests are not limited, and repay the
+The routers count a wallet's discarded tokens minus its charged ones, and halve that every 10 minutes. Above 4,096,
+the wallet gets only one non-streaming request at a time. Streaming requests are not limited, and repay the
 difference. An interruption or a failed router is not counted.
 
 ## Failed attempts and rejected options
@@ -34,8 +34,8 @@ paying one all slots but 3%, and that no running stream is stopped.
 
 ## Cost
 
-A client that closes more non-streaming output than it pays for gets 429 for concurrent requests. A restart of the
-process forgets the count.
+A client that closes more non-streaming output than it pays for gets 429 for concurrent requests. The count was at first
+that of one process: see [limit-16](limit-16-full-restart-forgets-limits.md).
 
 ## What remains
 

@@ -4,19 +4,17 @@ from math import inf
 
 import pytest
 
-from nobleflow.protocol.credentials import DEFAULT_MAX_SLOTS
-from nobleflow.protocol.worker import MAX_SLOTS
+from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import (
     LONG_PROMPT_LENGTH,
-    ServeNoStream,
-    count_prompts,
     crash_back_end,
+    list_quarantined_ids,
     replace_long_preparations,
+    send_prompt_to_colluding_workers,
 )
-from tests.support.simulation.worker_scenarios import create_cluster as create_worker_trust_cluster
 
 
 @pytest.fixture(autouse=True)
@@ -24,17 +22,12 @@ def disable_rebalancing(monkeypatch):
     monkeypatch.setattr("nobleflow.router.core.router_core.REBALANCE_INTERVAL_SECONDS", inf)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-19: each process grants its own allowance")
-def test_open_19_worker_that_serves_no_stream_gets_its_starting_allowance_of_prompts_once():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limit-8: one completed answer makes a worker proven")
+def test_limit_8_workers_that_have_completed_an_answer_cannot_fail_a_valid_prompt():
     with check_setup():
-        cluster = create_worker_trust_cluster(15, standby_slot_count=MAX_SLOTS)
-        collector = cluster.workers[0]
-        for router in cluster.routers:
-            collector.router_urls = [router.url]
-            collector.restart([ServeNoStream()])
-            count_prompts(cluster, 15, 0.8, router=router, answer_length=10, prompt_length=3000)
+        client = send_prompt_to_colluding_workers(are_proven=True)
 
-    assert len(collector.list_jobs()) <= DEFAULT_MAX_SLOTS / 2
+    assert client.end == ("stop", 5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="edge-1: a permit ends with the prompt's acceptance")
@@ -50,3 +43,20 @@ def test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_wor
         cluster.run_until(lambda: all(client.is_finished for client in clients), timeout_seconds=60)
 
     assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limit-16: only the running routers have the limits")
+def test_limit_16_quarantine_survives_a_simultaneous_restart_of_all_routers():
+    with check_setup():
+        cluster = SimulatedCluster().start(1)
+        [worker], [process] = cluster.workers, cluster.routers[0].processes
+        quarantine = QuarantineWorker(worker.worker_id, 6, 6, 60, "failed")
+        process.core.histories.publish_quarantine(quarantine, process.machine.monotonic())
+        cluster.advance_time(15)
+        for router in cluster.routers:
+            router.kill()
+        for router in cluster.routers:
+            router.start()
+        cluster.run_until(cluster.is_ready)
+
+    assert list_quarantined_ids(cluster) == [worker.worker_id]

@@ -78,7 +78,11 @@ class WorkerAgent:
             self._link.send, generator.is_preparing_job, self.handle_harmful_job, clock, timers
         )
         self._expiry_timer: Timer | None = None
-        self._cache_reporter = CacheReporter(generator.cache, self._link.send, timers) if generator.cache else None
+        self._cache_reporter = (
+            CacheReporter(generator.cache, self._link.send, lambda: self.is_connected, timers)
+            if generator.cache
+            else None
+        )
 
     @property
     def is_connected(self) -> bool:

@@ -10,9 +10,12 @@ _EXPIRY_INTERVAL_SECONDS = 10.0
 
 
 class CacheReporter:
-    def __init__(self, cache: ContextCache, send: Callable[[WorkerFrame], bool], timers: Timers) -> None:
+    def __init__(
+        self, cache: ContextCache, send: Callable[[WorkerFrame], bool], is_connected: Callable[[], bool], timers: Timers
+    ) -> None:
         self._cache = cache
         self._send = send
+        self._is_connected = is_connected
         self._timers = timers
         self._reported_entries: dict[str, CacheEntry] | None = None
         """None while the router reads no reports."""
@@ -49,5 +52,8 @@ class CacheReporter:
             self._send(CacheReport(added, removed_receipts))
 
     def _remove_expired_entries(self) -> None:
+        """Without a connection no deletion can arrive, and the next router would have the entries erased anyway."""
         self._cache.remove_expired_entries()
+        if not self._is_connected():
+            self._cache.remove_entries(list(self._cache.entries))
         self._expiry_timer = self._timers.call_later(_EXPIRY_INTERVAL_SECONDS, self._remove_expired_entries)

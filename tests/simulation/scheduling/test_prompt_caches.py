@@ -2,6 +2,7 @@
 
 import pytest
 
+from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.protocol.worker import CachedContext, CacheReport
 from tests.simulation.cluster.cluster import WALLET_BALANCE, SimulatedCluster
@@ -221,6 +222,37 @@ def test_response_that_is_deleted_while_its_worker_sleeps_leaves_the_cache(resta
     assert list_holders(cluster, deleted) == [worker]
     worker.wake()
     cluster.run_until(lambda: not list_holders(cluster, deleted), timeout_seconds=5)
+
+
+@pytest.mark.parametrize("fault", ["partition", "crash"])
+def test_response_that_is_deleted_while_routers_fail_leaves_the_cache(fault):
+    cluster = start_cluster([0, 0, 0, 0, 1])
+    [worker], deleted = cluster.workers, run_turn(cluster)
+    segment_id = parse_receipt(deleted.receipt).segment_id
+    holder_ids = cluster.routers[0].processes[0].core.journal.list_holders(segment_id)
+    assert (worker_process := cluster.routers[4].processes[0]).info.process_id not in holder_ids
+    if fault == "partition":
+        cluster.isolate_router(cluster.routers[4])
+    assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "not_found"
+    if fault == "crash":
+        cluster.routers[0].kill()
+    else:
+        cluster.advance_time(2.5)
+        assert list_holders(cluster, deleted) == [worker] and worker_process.core.get_worker_sessions()
+        cluster.network.blocked_links.clear()
+
+    cluster.run_until(lambda: not list_holders(cluster, deleted), timeout_seconds=3)
+
+
+def test_worker_that_reaches_no_router_erases_its_cache():
+    cluster = start_cluster([1, 0, 0])
+    client = run_turn(cluster)
+    cluster.advance_time(12)
+    assert list_holders(cluster, client)
+    for router in cluster.routers:
+        router.kill()
+
+    cluster.run_until(lambda: not list_holders(cluster, client), timeout_seconds=12)
 
 
 def test_workers_stop_saving_while_no_conversation_continues_and_start_again():

@@ -10,6 +10,7 @@ from tests.support.simulation.worker_scenarios import (
     fake_steps,
     intercept_frames,
     prefill_slowly,
+    refuse_prompts,
 )
 
 ANSWER_LENGTH = 20
@@ -33,11 +34,6 @@ def refuse_late(worker):
         worker.machine.call_later(0.45, lambda: worker.agent._link.send(Refused(frame.receipt, "full")))
 
     intercept_frames(worker, Prepare, send_refusal)
-
-
-def refuse_prompts(worker, prompt_token_count=0):
-    send = worker.agent._link.send
-    intercept_frames(worker, Prepare, lambda frame: send(Refused(frame.receipt, "invalid_prompt", prompt_token_count)))
 
 
 def withhold_tokens(worker):

@@ -118,6 +118,28 @@ def fail_jobs(worker):
     intercept_frames(worker, Prepare, lambda frame: worker.agent._link.send(Refused(frame.receipt, "failed")))
 
 
+def refuse_prompts(worker, prompt_token_count=0):
+    send = worker.agent._link.send
+    intercept_frames(worker, Prepare, lambda frame: send(Refused(frame.receipt, "invalid_prompt", prompt_token_count)))
+
+
+def send_prompt_to_colluding_workers(*, are_proven):
+    """Return the client. Six workers that look best refuse its prompt, and a correct one has completed an answer."""
+    cluster = SimulatedCluster().start()
+    router = cluster.routers[0]
+    cluster.add_worker(router=cluster.routers[1], prefill_tokens_per_second=100)
+    cluster.advance_time(1.5)
+    settle_stream(cluster, cluster.open_stream(router=router, answer_length=5))
+    colluding_workers = [cluster.add_worker(router=router, **ATTRACTIVE_PROFILE) for _ in range(6)]
+    cluster.advance_time(1.5)
+    for worker in colluding_workers:
+        router.processes[0].core.histories.get_history(worker.worker_id).is_proven = are_proven
+        refuse_prompts(worker)
+    client = cluster.open_stream(router=router, answer_length=5)
+    settle_stream(cluster, client)
+    return client
+
+
 class ServeNoStream(Trait):
     def filter_received(self, worker, frame):
         if isinstance(frame, Prepare) and not frame.is_standby:
@@ -165,3 +187,11 @@ def fake_steps(worker):
     worker.generator.step_count += 2
     worker.agent._reporter.send_report()
     worker.machine.call_later(0.08, lambda: fake_steps(worker))
+
+
+def restart_routers_in_turn(cluster):
+    for router in cluster.routers:
+        router.kill()
+        router.start()
+        cluster.run_until(cluster.is_ready)
+        cluster.advance_time(2)

@@ -14,12 +14,12 @@ from nobleflow.scheduling.trust.verdicts import SearchStage, decide_verdict, nee
 
 @pytest.fixture
 def histories():
-    return HistoryTable(Mock(), Mock(list_neighbors=list))
+    return HistoryTable(Mock(), Mock(list_neighbors=list), Mock())
 
 
 @pytest.fixture
 def penalties(histories):
-    return Penalties(histories, BackendCrashLimiter(Mock()))
+    return Penalties(histories, BackendCrashLimiter(Mock(), Mock()))
 
 
 def list_quarantines(histories):

@@ -13,6 +13,7 @@ from nobleflow.cluster.lease import Takeover
 from nobleflow.cluster.lease_table import LeaseTable
 from nobleflow.cluster.outbox import Outbox
 from nobleflow.cluster.reachability import Probe, Reachability
+from nobleflow.cluster.shared_tables import SharedEntries, SharedTables
 from nobleflow.cluster.slow_disks import needs_slow_disks
 from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.dataplane.batches import RunBatch
@@ -71,6 +72,7 @@ from nobleflow.scheduling.workers.rebalancing import REBALANCE_INTERVAL_SECONDS,
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.scheduling.workers.session import WorkerSession
 from nobleflow.streams.admission.prompt_quota import PromptQuota
+from nobleflow.streams.admission.unpaid_work import UnpaidWork
 from nobleflow.streams.dispatcher import StreamDispatcher
 from nobleflow.streams.leader.context import LeaderContext
 from nobleflow.streams.leader.grammars import GrammarVerification
@@ -91,6 +93,7 @@ PeerMessage = (
     | RegistryMessage
     | LeaderMessage
     | PermitMessage
+    | SharedEntries
     | SourceMessage
     | ReaderMessage
     | VocabularyMessage
@@ -175,8 +178,9 @@ class RouterCore:
         self._reader_registry = ReaderRegistry(
             clock, outbox, self._reachability, ledger, cluster_version, random, info.boot_id, self._ticks.request_replay
         )
-        self.histories = histories = HistoryTable(outbox, membership)
-        penalties = Penalties(histories, BackendCrashLimiter(membership))
+        self._shared_tables = shared_tables = SharedTables(outbox, membership, cluster_version)
+        self.histories = histories = HistoryTable(outbox, membership, shared_tables)
+        penalties = Penalties(histories, BackendCrashLimiter(membership, shared_tables))
         self._permits = PermitCoordinator(outbox, membership, penalties.crash_limiter)
         self._pauses = PauseDetector(clock)
         self._sessions = SessionContext(
@@ -190,7 +194,7 @@ class RouterCore:
             Ingress(random),
             OwnHealth(self._pauses),
             CacheIndex(outbox, membership, cluster_version),
-            CacheDeletions(membership),
+            CacheDeletions(membership, shared_tables),
         )
         self._registry = WorkerRegistry(
             self._sessions, info, membership, self._reachability, cluster_version, vocabularies.by_model, random
@@ -229,6 +233,7 @@ class RouterCore:
                 self._accept_verified_runs,
             ),
             self._sessions.cache_deletions,
+            UnpaidWork(shared_tables, self._permits, info.boot_id),
         )
         self._stream_checks = StreamChecks(context, PassBudget(clock, host, self._continue_stream_checks).has_time)
         self._leader_context = context
@@ -411,6 +416,7 @@ class RouterCore:
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
         self._permits.expire_leases(read_at, now)
+        self._shared_tables.check_timeouts(now)
         has_spare_cpu = self._shedder.utilization < SPARE_CPU_UTILIZATION
         self._sessions.cache_index.send_changes(
             now, is_loaded=self._ticks.tick_seconds > 0, has_spare_cpu=has_spare_cpu
@@ -731,6 +737,8 @@ class RouterCore:
                     stream.advance_handoff(now)
             elif message_type is ForwardedBatch:
                 self._dispatch_forwarded_batch(sender_id, message, now)
+            elif message_type is SharedEntries:
+                self._shared_tables.receive_entries(message, now)
             elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:

@@ -81,7 +81,9 @@ class FailedAttempts:
 
     @property
     def needs_proven_worker(self) -> bool:
-        return self._count_empty_answers() >= _MIN_AGREEING_WORKERS
+        """New worker ids cost nothing, so proven workers are asked first to confirm a verdict against the request."""
+        blaming_count = max(self._count_empty_answers(), len(self._prompt_refusals), len(self.harmed_worker_ids))
+        return blaming_count >= _MIN_AGREEING_WORKERS
 
     def record_failure(self, worker_id: str) -> None:
         self._failed_worker_ids.add(worker_id)

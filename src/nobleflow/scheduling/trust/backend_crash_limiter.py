@@ -5,6 +5,7 @@ from typing import NamedTuple
 from msgspec import Struct, msgpack
 
 from nobleflow.cluster.interface import MembershipView
+from nobleflow.cluster.shared_tables import MIN_REMAINING_SECONDS, SharedTable, SharedTables
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream
 
@@ -26,13 +27,19 @@ class _Harm(NamedTuple):
     expires_at: float
 
 
+_SharedHarms = dict[str, tuple[int, float]]
+"""By worker id, `request_bytes` and the remaining seconds."""
+
+
 class BackendCrashLimiter:
-    def __init__(self, membership: MembershipView) -> None:
+    def __init__(self, membership: MembershipView, tables: SharedTables) -> None:
         self._membership = membership
         self._harms: dict[str, dict[str, _Harm]] = {}
         """By wallet id and worker id."""
         self._announcements: list[_Announcement] = []
         """Received, but not yet dated."""
+        self._table = SharedTable("harms", _SharedHarms, self._export_harms, self._merge_harms)
+        tables.add_table(self._table)
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
 
     def record_request(self, request: NewStream, worker_ids: list[str], now: float) -> None:
@@ -67,13 +74,34 @@ class BackendCrashLimiter:
     def apply_announcements(self, now: float) -> None:
         while self._announcements:
             announcement = self._announcements.pop()
-            harms = {id_: h for id_, h in self._harms.pop(announcement.wallet_id, {}).items() if now < h.expires_at}
-            for worker_id in announcement.worker_ids:
-                earlier_bytes = harms[worker_id].request_bytes if worker_id in harms else announcement.request_bytes
-                harms[worker_id] = _Harm(min(earlier_bytes, announcement.request_bytes), now + HARM_MEMORY_SECONDS)
-            self._harms[announcement.wallet_id] = harms
+            harms = dict.fromkeys(announcement.worker_ids, (announcement.request_bytes, HARM_MEMORY_SECONDS))
+            if self._merge_harms(announcement.wallet_id, harms, now):
+                self._table.publish_key(announcement.wallet_id)
             if len(self._harms) > _MAX_WALLET_COUNT:
                 del self._harms[next(iter(self._harms))]
+
+    def _merge_harms(self, wallet_id: str, shared_harms: _SharedHarms, now: float) -> bool:
+        """An expiry that is only a little later is no news, because each message's delay adds to it."""
+        harms = {id_: harm for id_, harm in self._harms.pop(wallet_id, {}).items() if now < harm.expires_at}
+        has_changed = False
+        for worker_id, (request_bytes, remaining_seconds) in shared_harms.items():
+            known = harms.get(worker_id, _Harm(request_bytes, now))
+            if (
+                now + remaining_seconds > known.expires_at + MIN_REMAINING_SECONDS
+                or request_bytes < known.request_bytes
+            ):
+                expires_at = max(known.expires_at, now + remaining_seconds)
+                harms[worker_id], has_changed = _Harm(min(request_bytes, known.request_bytes), expires_at), True
+        if harms:
+            self._harms[wallet_id] = harms
+        return has_changed
+
+    def _export_harms(self, wallet_id: str, now: float) -> _SharedHarms | None:
+        harms = self._harms.get(wallet_id, {})
+        shared_harms = {id_: (h.request_bytes, h.expires_at - now) for id_, h in harms.items() if now < h.expires_at}
+        if not shared_harms:
+            self._harms.pop(wallet_id, None)
+        return shared_harms or None
 
     def _receive_announcement(self, data: bytes) -> None:
         self._announcements.append(msgpack.decode(data, type=_Announcement))

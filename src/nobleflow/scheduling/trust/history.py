@@ -1,18 +1,22 @@
 """What a process remembers of a worker across its connections: its work, gaps, losses and quarantines.
 
 A declaration costs nothing, so a worker's share of users' prompts follows its enrolment and the answers that it has
-completed. Every process is told of a quarantine, so reconnecting does not end it. See journal/worker-trust.md.
+completed. All processes share its quarantines and the use of its starting allowance, so neither reconnecting nor a
+router's restart ends those. See journal/worker-trust.md.
 """
 
 from bisect import bisect
 from collections import Counter, OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 
 from msgspec import Struct, msgpack
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
+from nobleflow.cluster.shared_tables import SharedTable, SharedTables
 from nobleflow.protocol.worker import MAX_JOBS
 from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.policy.gaps import GAP_MEMORY_SECONDS
@@ -33,6 +37,7 @@ MIN_IDLE_CONNECTION_SECONDS = 30.0
 
 @dataclass(slots=True)
 class WorkerHistory:
+    publish_change: Callable[[], None] = lambda: None
     completed_job_count: int = 0
     is_proven: bool = False
     """Its last completed answer was not empty."""
@@ -62,12 +67,21 @@ class WorkerHistory:
         """It has not yet completed an answer for each of its quarantines. A hung worker looks healthy while idle."""
         return self.doubling_count > 0
 
+    @property
+    def uses_starting_allowance(self) -> bool:
+        """Only then do other processes need its counts. Its completed answers have not earned all its standbys."""
+        return self.granted_standby_count > _STANDBYS_PER_ANSWER * self.completed_job_count
+
     def record_job(self, *, is_standby: bool) -> None:
         self.recent_job_count += 1
         self.granted_standby_count += is_standby
+        if is_standby and self.uses_starting_allowance:
+            self.publish_change()
 
     def record_completed_job(self, now: float, *, is_empty: bool) -> None:
         """A job that ends during a quarantine does not shorten the next, because it may be the one that caused it."""
+        if self.uses_starting_allowance or self.is_on_probation:
+            self.publish_change()
         self.completed_job_count += 1
         self.is_proven = not is_empty
         self.first_timeout_at = inf
@@ -122,6 +136,7 @@ class WorkerHistory:
 
     def record_renewal_stream(self) -> None:
         self.renewal_stream_count += 1
+        self.publish_change()
 
     def record_loss(self, connected_at: float, now: float) -> bool:
         """Return whether the loss counts toward the alarm, which a worker must not raise by reconnecting."""
@@ -139,18 +154,31 @@ class QuarantineReduction(Struct, array_like=True, gc=False):
     doubling_count: int
 
 
+class _SharedHistory(Struct, array_like=True, gc=False):
+    completed_job_count: int
+    granted_standby_count: int
+    renewal_stream_count: int
+    quarantine_count: int
+    doubling_count: int
+    quarantine_seconds: float
+    quarantine_cause: str
+
+
 class HistoryTable:
-    def __init__(self, outbox: Outbox, membership: MembershipView) -> None:
+    def __init__(self, outbox: Outbox, membership: MembershipView, tables: SharedTables) -> None:
         self._outbox = outbox
         self._membership = membership
         self._histories: OrderedDict[str, WorkerHistory] = OrderedDict()
         self.quarantine_counts: Counter[str] = Counter()
         """By cause, the quarantines that this process started."""
+        self._table = SharedTable("worker_histories", _SharedHistory, self._export_history, self._merge_history)
+        tables.add_table(self._table)
         membership.subscribe_to_topic(_TOPIC, self._receive_announcement)
         membership.subscribe_to_topic(_REDUCTION_TOPIC, self._receive_reduction)
 
     def get_history(self, worker_id: str) -> WorkerHistory:
-        history = self._histories.setdefault(worker_id, WorkerHistory())
+        if (history := self._histories.get(worker_id)) is None:
+            history = self._histories[worker_id] = WorkerHistory(partial(self._table.publish_key, worker_id))
         self._histories.move_to_end(worker_id)
         if len(self._histories) > _MAX_HISTORY_COUNT:
             self._histories.popitem(last=False)
@@ -197,3 +225,34 @@ class HistoryTable:
         history.doubling_count = max(history.doubling_count, message.doubling_count)
         history.quarantined_until = max(history.quarantined_until, now + message.seconds)
         history.quarantine_cause = message.cause
+        history.publish_change()
+
+    def _export_history(self, worker_id: str, now: float) -> _SharedHistory | None:
+        if (history := self.find_history(worker_id)) is None:
+            return None
+        return _SharedHistory(
+            history.completed_job_count,
+            history.granted_standby_count,
+            history.renewal_stream_count,
+            history.quarantine_count,
+            history.doubling_count,
+            max(history.quarantined_until - now, 0.0),
+            history.quarantine_cause,
+        )
+
+    def _merge_history(self, worker_id: str, shared: _SharedHistory, now: float) -> bool:
+        """A worker is at one process at a time, which continues the counts, so the highest ones are the latest."""
+        history, previous = self.get_history(worker_id), self._export_history(worker_id, now)
+        history.completed_job_count = max(history.completed_job_count, shared.completed_job_count)
+        history.granted_standby_count = max(history.granted_standby_count, shared.granted_standby_count)
+        history.renewal_stream_count = max(history.renewal_stream_count, shared.renewal_stream_count)
+        if shared.quarantine_count > history.quarantine_count:
+            history.doubling_count, seconds = shared.doubling_count, shared.quarantine_seconds
+            message = QuarantineWorker(
+                worker_id, shared.quarantine_count, shared.doubling_count, seconds, shared.quarantine_cause
+            )
+            self.record_quarantine(message, now)
+            self._outbox.send(self._outbox.local_id, message)  # The registry suspends a connected worker.
+        elif shared.quarantine_count == history.quarantine_count:
+            history.doubling_count = min(history.doubling_count, shared.doubling_count)
+        return self._export_history(worker_id, now) != previous

@@ -35,6 +35,7 @@ from nobleflow.streams.admission.refusals import (
 from nobleflow.streams.admission.request_queue import RequestQueue
 from nobleflow.streams.admission.slot_queue import MAX_WAIT_SECONDS, WaitingRequest
 from nobleflow.streams.admission.slot_waitlist import SlotWaitlist
+from nobleflow.streams.admission.unpaid_work import PERMIT_WAIT_SECONDS
 from nobleflow.streams.admission.wallet_precheck import WalletPrecheck
 from nobleflow.streams.interface import RefusalCallback
 from nobleflow.streams.leader.context import LeaderContext
@@ -105,6 +106,8 @@ class Admission:
         self._window_claims: ExpiringSet[str] = ExpiringSet(_WINDOW_CLAIM_SECONDS)
         """The receipts whose reservation is about to be sent."""
         self._delayed_repeats: deque[tuple[float, NewStream, Reader]] = deque()
+        self._permit_requests: list[tuple[float, NewStream, Reader]] = []
+        """The non-streaming requests of limited wallets, each after the end of its wait."""
         self.pending_requests: dict[str, _PendingRequest] = {}
         holds.listener = self
 
@@ -115,7 +118,7 @@ class Admission:
             due_time = self._context.clock.monotonic() + min(delay_seconds, _MAX_REPEAT_DELAY_SECONDS)
             self._delayed_repeats.append((due_time, request, reader))
         else:
-            self._queue_request(request, reader)
+            self._wait_for_permit(request, reader, self._context.clock.monotonic() + PERMIT_WAIT_SECONDS)
 
     def predict_refusal(self, request: NewStream, callback: RefusalCallback) -> None:
         """Read the wallet only if it was refused recently."""
@@ -141,7 +144,11 @@ class Admission:
     def check_timeouts(self, now: float) -> None:
         self._precheck.check_timeouts(now)
         self._context.prompt_quota.remove_expired_prompts(now)
-        self._context.unpaid_work.decay_counts(now)
+        self._context.unpaid_work.check_timeouts(now)
+        permit_requests, self._permit_requests = self._permit_requests, []
+        for deadline, request, reader in permit_requests:
+            if not reader.is_closed:
+                self._wait_for_permit(request, reader, deadline)
         for pending in list(self.pending_requests.values()):
             if pending.reader.is_closed:
                 self._abort_request(pending)
@@ -155,7 +162,7 @@ class Admission:
         while self._delayed_repeats and self._delayed_repeats[0][0] <= now:
             _, request, reader = self._delayed_repeats.popleft()
             if not reader.is_closed:
-                self._queue_request(request, reader)
+                self._wait_for_permit(request, reader, now + PERMIT_WAIT_SECONDS)
         while self._queue and self._has_free_window():
             # A full window may stay so for seconds, so one wallet's requests leave a third of it to the others.
             is_window_low = not self._has_free_window(len(self.pending_requests) // 2)
@@ -178,6 +185,12 @@ class Admission:
 
     def _has_free_window(self, spare_count: int = 0) -> bool:
         return self._context.ledger.get_free_window() > len(self._window_claims) + spare_count
+
+    def _wait_for_permit(self, request: NewStream, reader: Reader, deadline: float) -> None:
+        if self._context.unpaid_work.awaits_permit(request) and self._context.clock.monotonic() < deadline:
+            self._permit_requests.append((deadline, request, reader))
+        else:
+            self._queue_request(request, reader)
 
     def _queue_request(self, request: NewStream, reader: Reader) -> None:
         if not self._queue and self._has_free_window():

@@ -71,7 +71,7 @@ class LeaderContext:
     prompt_quota: PromptQuota
     grammars: "GrammarVerification"
     cache_deletions: CacheDeletions
-    unpaid_work: UnpaidWork = field(default_factory=UnpaidWork)
+    unpaid_work: UnpaidWork
     reader_grants: GrantTable = field(default_factory=GrantTable)
     handoff_deadlines: dict["StreamLeader", float] = field(default_factory=dict)
     """When to call `advance_handoff`, for the streams that cannot wait for the periodic check."""
