@@ -14,7 +14,7 @@ from nobleflow.api.sinks import ATTEMPT_HEADER, query_stream
 from nobleflow.api.validation import get_idempotency_key
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.ledger import CloseIdempotencyKey, FindIdempotencyKey, GetReceipts, RefundUndelivered
-from nobleflow.protocol.streams import CloseReport
+from nobleflow.protocol.streams import CloseReport, StreamSummary
 
 _SETTLEMENT_DELAYS_SECONDS = 0.0, 0.05, 0.2, 0.5, 1.0
 """Before each attempt of a refund. A settlement normally follows END by one call of the ledger."""
@@ -34,12 +34,16 @@ async def report_close_by_key(request: Request) -> None:
         try:
             summary, _ = await query_stream(request, receipt, wallet_id, reports_close=report)
         except RequestError as error:
-            if error.code != "expired" or await _is_settled(request.context, receipt):
+            if error.code != "expired":
                 raise
-            return  # The reservation is being withdrawn, so the request never had a stream.
+            if not await _is_settled(request.context, receipt):
+                return  # The reservation is being withdrawn, so the request never had a stream.
+            if report.ends_call:
+                await refund_missed_stream(request.context, wallet_id, receipt, None)
+            raise
         # No repeat can revoke the report after END, so it counts only if none will follow.
-        if summary.end and summary.token_count and report.ends_call and not summary.info.is_background:
-            await _refund_ended_stream(request, RefundUndelivered(receipt, wallet_id))
+        if summary.end and report.ends_call and not summary.info.is_background:
+            await refund_missed_stream(request.context, wallet_id, receipt, summary)
 
 
 async def _find_reported_stream(context: ApiContext, wallet_id: str, key: str, report: CloseReport) -> str | None:
@@ -65,9 +69,15 @@ async def _is_settled(context: ApiContext, receipt: str) -> bool:
     return info is not None and info.state == "settled"
 
 
-async def _refund_ended_stream(request: Request, operation: RefundUndelivered) -> None:
+async def refund_missed_stream(
+    context: ApiContext, wallet_id: str, receipt: str, summary: StreamSummary | None
+) -> None:
+    """Refund an ended stream whose caller lacks `receipt`, and will not read it. `summary` is None after its expiry."""
+    if summary and not summary.token_count:
+        return
     for delay_seconds in _SETTLEMENT_DELAYS_SECONDS:
         await asyncio.sleep(delay_seconds)
-        if not (await call_ledger(request.context, operation)).is_reserved:
+        # A stream that had tokens expires only after its settlement.
+        if not (await call_ledger(context, RefundUndelivered(receipt, wallet_id))).is_reserved or summary is None:
             return
-    raise RequestError("unavailable", "the stream has ended but is not settled yet; repeat the report")
+    raise RequestError("unavailable", "the stream has ended but is not settled yet; repeat the request")

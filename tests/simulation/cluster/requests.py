@@ -58,7 +58,7 @@ class StreamRequest:
     def encode_creation(self, retry_count):
         headers = {"Idempotency-Key": self.idempotency_key} if self.idempotency_key else {}
         if self.numbers_attempts:
-            headers["Nobleflow-Attempt"] = retry_count
+            headers |= {"Nobleflow-Attempt": retry_count, "Nobleflow-Resumable": "true"}
         if self.is_sdk:
             headers["X-Stainless-Retry-Count"] = retry_count
         attempt = replace(self, key_id=self.get_attempt_key_id(retry_count))
