@@ -43,10 +43,10 @@ async def run_commands(commands: str, server_directory: Path, directory: Path, *
     await asyncio.to_thread(subprocess.run, command, cwd=directory, env=environment, check=True)
 
 
-async def create_backups(cluster: LocalCluster, work_directory: Path) -> None:
-    nodes = cluster.ledger_nodes
+async def create_backups(cluster: LocalCluster, work_directory: Path, nodes=None) -> None:
+    nodes = nodes or cluster.ledger_nodes
     commands = read_commands("Back up and restore").replace("/var/lib/nobleflow/ledger", str(nodes[0].data_directory))
-    commands = re.sub(r"ledger-\d.example.com", nodes[0].host, commands)
+    commands = re.sub(r"ledger-(\d).example.com", lambda match: nodes[int(match[1]) - 1].host, commands)
     commands = commands.replace("PGPORT=8431", "PGPORT=" + ",".join(str(node.port + 1) for node in nodes))
     await run_commands(commands, nodes[0].data_directory / "servers", work_directory)
 
@@ -80,6 +80,21 @@ async def test_dump_is_restored_on_empty_nodes(start_cluster: ClusterFactory, wo
     shutil.rmtree(work_directory / "backup")
     await restore_backup(cluster, work_directory, "Restore a dump")
     await assert_wallet_is_usable(cluster, 123)
+
+
+async def test_backups_skip_a_primary_that_is_cut_off(start_cluster: ClusterFactory, work_directory: Path) -> None:
+    cluster = await start_cluster(ledger="postgres", router_count=0, network_faults=True)
+    nodes = await wait_until_fully_replicated(cluster)
+    await cluster.partition(nodes[:1], "peers")
+    new_primary = await wait_for_status(cluster, nodes[1:], "primary")
+    await fetch_value(new_primary, "CREATE TABLE after_failover AS SELECT 1 AS value", "nobleflow")
+    await fetch_value(new_primary, "GRANT SELECT ON after_failover TO nobleflow", "nobleflow")
+    path = await fetch_value(new_primary, "SELECT pg_relation_filepath('after_failover')", "nobleflow")
+
+    await create_backups(cluster, work_directory, nodes)
+
+    assert (work_directory / "backup" / path).exists()
+    assert b"after_failover" in (work_directory / "ledger.dump").read_bytes()
 
 
 @pytest.mark.parametrize("header", [bytes(8), b""], ids=["wrong_checksum", "garbage_header"])
@@ -157,7 +172,10 @@ async def start_archiving_cluster(start_cluster: ClusterFactory, work_directory:
 
 
 async def wait_for_archiver(cluster: LocalCluster, work_directory: Path) -> None:
-    primary, *_ = await wait_until_fully_replicated(cluster)
+    """A node whose archiver is paused soon reports that fault, so only the roles count."""
+    primary = await wait_for_status(cluster, cluster.ledger_nodes, "primary")
+    for node in cluster.ledger_nodes:
+        await wait_for_status(cluster, [node], "primary" if node is primary else "synchronous_standby")
     segment_name = await fetch_value(primary, "SELECT pg_walfile_name(pg_switch_wal())")
     await wait_until((work_directory / "archive" / str(segment_name)).exists, 60)
 

@@ -39,3 +39,15 @@ def test_backup_reports_a_damaged_page_while_the_first_host_is_silent(tmp_path, 
         run_backup_command(tmp_path, monkeypatch, GARBAGE_HEADER_PAGE)
 
     assert "NOTIFY" in (tmp_path / "commands").read_text()
+
+
+def test_backup_is_removed_if_its_source_no_longer_commits(tmp_path, monkeypatch):
+    create_backup(tmp_path / "source", VALID_PAGE)
+    tools = create_tools(tmp_path, "test ! -e backup && echo '1|3|0/1|'", "cp -r source backup")
+    monkeypatch.setattr("nobleflow.ledger.node.binaries.find_postgres_directory", lambda: tools)
+    monkeypatch.setattr("sys.argv", ["backup", str(tmp_path / "backup")])
+
+    with pytest.raises(SystemExit, match="cut off during the backup"):
+        runpy.run_module("nobleflow.ledger.node.backup", run_name="__main__")
+
+    assert not (tmp_path / "backup").exists()
