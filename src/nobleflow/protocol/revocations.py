@@ -25,10 +25,12 @@ UNCONFIRMED_LIST_MESSAGE = "this router cannot check credentials: it lacks the c
 RevocationKind = Literal[
     "key", "worker", "issued", "replaced", "leaked", "renewed", "retired", "segment", "suspended", "reinstated"
 ]
+AUDIT_KINDS = "suspended", "reinstated"
 RevocationEntry = tuple[RevocationKind, str, str]
 """A kind, and then a wallet id and a key id, a worker id and a credential or secret id, secret ids, or a segment id.
 
-The last two kinds have a worker id and a number, of which the highest applies.
+The last two kinds have a worker id and a number. A reinstatement ends only the suspension with the preceding number if
+there is one, and otherwise all with a lower number.
 """
 
 
@@ -50,6 +52,8 @@ class RevocationList:
         """Equal for equal sets of entries."""
         self.renewal_digest = 0
         """The same for the entries of kind `renewed`, which the ledger does not have."""
+        self.audit_digest = 0
+        """The same for those of AUDIT_KINDS, which no operator can repeat after a restore of the ledger."""
         self.confirmed_at = -inf
         """The latest monotonic time at which the list is known to have been complete."""
         self.is_awaiting_secrets = False
@@ -69,8 +73,9 @@ class RevocationList:
         self._issued_ids: dict[str, list[str]] = {}
         self._logged_ids: dict[str, list[str]] = {}
         """By worker, the credential ids in the order of the ledger's log."""
-        self._audit_changes: dict[str, tuple[int, RevocationKind]] = {}
-        """By worker, its last suspension or reinstatement."""
+        self._audit_numbers: dict[str, tuple[set[int], set[int]]] = {}
+        """By worker, the numbers of its suspensions and of its reinstatements."""
+        self._suspended_ids: set[str] = set()
 
     def is_current(self, now: float) -> bool:
         """A list that is not current must admit no credential, and must call no signature invalid."""
@@ -118,11 +123,20 @@ class RevocationList:
                 self.released_segment_ids.add(bytes.fromhex(account_id))
             elif kind == "renewed":
                 self.renewal_digest ^= entry_digest
-            elif kind in ("suspended", "reinstated"):
-                change = int(credential_id), kind
-                self._audit_changes[account_id] = max(change, self._audit_changes.get(account_id, change))
+            elif kind in AUDIT_KINDS:
+                self.audit_digest ^= entry_digest
+                self._add_audit_change(kind, account_id, int(credential_id))
             elif kind == "issued":
                 self._issued_ids.setdefault(account_id, []).append(credential_id)
+
+    def _add_audit_change(self, kind: RevocationKind, worker_id: str, number: int) -> None:
+        suspensions, reinstatements = self._audit_numbers.setdefault(worker_id, (set(), set()))
+        (suspensions if kind == "suspended" else reinstatements).add(number)
+        pardon_number = max((item for item in reinstatements if item - 1 not in suspensions), default=-1)
+        if any(item >= pardon_number and item + 1 not in reinstatements for item in suspensions):
+            self._suspended_ids.add(worker_id)
+        else:
+            self._suspended_ids.discard(worker_id)
 
     def find_entry_index(self, entry: RevocationEntry) -> int | None:
         """Return its index in `entries`. A reissue that a later one has replaced counts as present."""
@@ -178,7 +192,7 @@ class RevocationList:
         return issued_ids is not None and credential.credential_id not in issued_ids
 
     def find_suspension(self, worker_id: str) -> str | None:
-        if worker_id not in self._audit_changes or self._audit_changes[worker_id][1] == "reinstated":
+        if worker_id not in self._suspended_ids:
             return None
         return f"{worker_id=} is suspended, because an answer failed an audit; check the model's file and the machine"
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from pathlib import Path
 
 import pytest
 
@@ -232,3 +233,21 @@ async def test_reversal_skips_a_worker_whose_row_a_restore_has_removed(fleet):
     (instance := fleet.create_auditor())._convicted_ids["unknown"] = None
 
     assert await instance.run_reversal() is False
+
+
+async def test_steps_of_a_restore_do_not_pay_restored_pay_twice(fleet):
+    """The ledger is a backup with a conviction. The pardon, and the payout of the restored pay, came after it."""
+    await convict_worker(fleet, "liar")
+    (account,) = (await fleet.ledger.execute(protocol.GetWorkerAccounts(["liar"]))).accounts
+    sent_payout = protocol.WithdrawEarnings("payout", "liar", "week-1", account.clawed_back, is_sent=True)
+    steps = {
+        "[pardons]": lambda: pardon_worker(fleet, "liar"),
+        "--already-sent": lambda: fleet.ledger.execute(sent_payout),
+    }
+    manual = (Path(__file__).parents[3] / "docs/ledger.md").read_text().partition("The steps of a restore:")[2]
+
+    for name in sorted(steps, key=manual.index):
+        await steps[name]()
+
+    (account,) = (await fleet.ledger.execute(protocol.GetWorkerAccounts(["liar"]))).accounts
+    assert (account.balance, account.paid_out) == (0, sent_payout.amount)

@@ -1,5 +1,7 @@
 """Routers keep the suspensions and reinstatements that a restore of the ledger loses."""
 
+import pytest
+
 from nobleflow.ledger.metadata.revocation_rules import list_revocations
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
@@ -36,3 +38,16 @@ def test_pardon_ends_a_suspension_that_a_restore_has_lost():
         assert is_suspended_after(FAILURE, restore_backup(1000), revocations)
 
         assert not is_suspended_after(ReinstateWorker("ann", 0, is_pardon=True), restored_state, revocations)
+
+
+@pytest.mark.parametrize("failure_time", [1000, 3000], ids=["before the backup", "after the restore"])
+def test_expiry_of_a_suspension_does_not_end_one_that_a_restore_has_lost(failure_time):
+    revocations, state = RevocationList(generate_secrets()), restore_backup(failure_time)
+    assert is_suspended_after(FAILURE, restore_backup(2000), revocations)
+    apply_operation(state, FAILURE)
+    state.receipt_time = state.totals.running_seconds = 10_000
+
+    assert is_suspended_after(ReinstateWorker("ann", 1), state, revocations)
+
+    assert not state.audits["ann"].suspended_until
+    assert not is_suspended_after(ReinstateWorker("ann", 1, is_pardon=True), state, revocations)

@@ -23,7 +23,8 @@ class Router:
         self.info = SimpleNamespace(router_id=path.name, process_id=path.name, boot_id=time.monotonic_ns())
         self.peer = peer
         self.revocations = RevocationList(SECRETS)
-        self.sync = RevocationSync(self.revocations, RevocationStore(path, ClusterVersion(3)), self.info, self, self)
+        version = ClusterVersion(3)
+        self.sync = RevocationSync(self.revocations, RevocationStore(path, version), self.info, self, self, version)
 
     def list_peers(self) -> list[SimpleNamespace]:
         return [SimpleNamespace(info=self.peer.info, is_alive=True, is_retired=False)]
@@ -66,6 +67,22 @@ async def test_digest_mismatches_pull_every_renewal_and_no_other_entry(tmp_path:
     await wait_until(lambda: not receive_gossip())
     task.cancel()
     assert router.revocations.entries == renewals
+
+
+async def test_new_router_learns_a_suspension_that_the_restored_ledger_lacks(tmp_path: Path) -> None:
+    peer = Router(tmp_path / "peer")
+    router = Router(tmp_path / "router", peer)
+    peer.revocations.add_entries([("suspended", "liar", "1000")])
+    tasks = [asyncio.create_task(item.sync.follow_renewals()) for item in (peer, router)]
+    await wait_until(lambda: hasattr(router, "get_digest"))
+    assert router.get_digest() != peer.get_digest()
+
+    router.handle_mismatch(peer.info.process_id)
+
+    await wait_until(lambda: router.get_digest() == peer.get_digest())
+    assert router.revocations.find_suspension("liar")
+    for task in tasks:
+        task.cancel()
 
 
 async def test_only_an_intact_file_lets_restarted_routers_confirm_each_other(tmp_path: Path) -> None:

@@ -128,9 +128,13 @@ def _record_failure(state: LedgerState, audit: WorkerAudit, sample: Sample, susp
     _publish_change(state, audit, "suspension")
 
 
-def _publish_change(state: LedgerState, audit: WorkerAudit, kind: str) -> None:
-    """Routers obey a worker's highest number. They keep those that a restore has lost, so it starts from the date."""
-    audit.change_number = max(audit.change_number + 1, int(1000 * state.receipt_time))
+def _publish_change(state: LedgerState, audit: WorkerAudit, kind: str, *, is_expiry: bool = False) -> None:
+    """Routers keep the changes that a restore has lost, so a number starts from the date.
+
+    Only the expiry of a suspension gets the next number, so that it ends no other. See `RevocationList`.
+    """
+    number = audit.change_number
+    audit.change_number = number + 1 if is_expiry else max(number + 2, int(1000 * state.receipt_time))
     revoke_subject(state, f"{kind}:{audit.worker_id}:{audit.change_number}")
 
 
@@ -155,7 +159,7 @@ def reinstate_worker(state: LedgerState, operation: ReinstateWorker) -> WorkerAu
     if is_due and is_current and operation.suspension_count == audit.suspension_count:
         state.audits[worker_id] = state.changes.audits[worker_id] = audit
         audit.suspended_until = 0
-        _publish_change(state, audit, "reinstatement")
+        _publish_change(state, audit, "reinstatement", is_expiry=not operation.is_pardon)
         if operation.is_pardon:
             audit.samples, audit.failed_receipts, audit.pool = [], [], MarginPool()
             audit.has_unverified_sample = False

@@ -211,6 +211,7 @@ class RouterProcess:
             self._info,
             self._driver.membership,
             self._driver.caller,
+            self._cluster_version,
         )
         self._moderation_monitor = ModerationMonitor(
             self._api_context.moderator, config, self._driver.membership, self._driver.caller

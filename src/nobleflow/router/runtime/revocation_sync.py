@@ -9,13 +9,16 @@ from nobleflow.cluster.interface import ProcessInfo
 from nobleflow.cluster.membership import Membership
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import MAX_BULK_ITEMS
-from nobleflow.protocol.revocations import CONFIRMATION_LIFETIME_SECONDS, RevocationEntry, RevocationList
+from nobleflow.protocol.revocations import AUDIT_KINDS, CONFIRMATION_LIFETIME_SECONDS, RevocationEntry, RevocationList
+from nobleflow.protocol.versions import ClusterVersion
 from nobleflow.router.admin.peer_calls import PeerCaller, PullRevocations, RevocationPage, select_nearest_routers
 from nobleflow.router.runtime.revocation_store import RevocationStore
 
 SYNC_INTERVAL_SECONDS = 0.25
 LEDGER_SILENCE_SECONDS = 0.6
 """The other routers are asked while the ledger's last confirmation is older than this."""
+
+_AUDIT_GOSSIP_VERSION = 3
 
 logger = logging.getLogger(__name__)
 
@@ -28,12 +31,14 @@ class RevocationSync:
         info: ProcessInfo,
         membership: Membership,
         caller: PeerCaller,
+        cluster_version: ClusterVersion,
     ) -> None:
         self._revocations = revocations
         self._store = store
         self._info = info
         self._membership = membership
         self._caller = caller
+        self._cluster_version = cluster_version
         self._cursors: dict[ProcessId, tuple[int, int]] = {}
         """By peer, its boot id and how many of its entries this process has."""
         self._renewal_cursors: dict[ProcessId, tuple[int, int]] = {}
@@ -69,7 +74,7 @@ class RevocationSync:
                 await self.pull_from_routers()
 
     async def follow_renewals(self) -> None:
-        """The ledger does not know them, so a process pulls them from each peer whose gossip has another digest."""
+        """Pull them and the audits' changes, which the ledger may lack, from each peer that gossips another digest."""
         peer_ids: set[ProcessId] = set()
         has_mismatch = asyncio.Event()
 
@@ -77,7 +82,7 @@ class RevocationSync:
             peer_ids.add(process_id)
             has_mismatch.set()
 
-        self._membership.watch_digest(lambda: self._revocations.renewal_digest, record_mismatch)
+        self._membership.watch_digest(self._compute_gossip_digest, record_mismatch)
         while True:
             await has_mismatch.wait()
             pulls = asyncio.gather(*map(self._pull_renewals, peer_ids))
@@ -85,11 +90,15 @@ class RevocationSync:
             has_mismatch.clear()
             await pulls
 
+    def _compute_gossip_digest(self) -> int:
+        has_audits = self._cluster_version.value >= _AUDIT_GOSSIP_VERSION
+        return self._revocations.renewal_digest ^ (self._revocations.audit_digest if has_audits else 0)
+
     async def _pull_renewals(self, process_id: ProcessId) -> None:
         request = PullRevocations(*self._renewal_cursors.get(process_id, (0, 0)), self._revocations.digest)
         (page,) = await self._caller.call_processes([process_id], request)
         if isinstance(page, RevocationPage):
-            self._revocations.add_entries(entry for entry in page.entries if entry[0] == "renewed")
+            self._revocations.add_entries(entry for entry in page.entries if entry[0] in ("renewed", *AUDIT_KINDS))
             self._renewal_cursors[process_id] = page.boot_id, page.end_index
 
     async def pull_from_routers(self) -> None:
