@@ -204,6 +204,51 @@ async def test_haproxy_does_not_hash_cancellations_to_the_keys_router(haproxy: B
     assert await haproxy.count_cancelling_routers() == 3
 
 
+def build_checking_config(port: int, statistics_port: int, router_ports: list[int]) -> str:
+    """Return the shipped configuration with its health checks, but without TLS."""
+    config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200")
+    config = re.sub(r" check-ssl| ssl verify .*| ssl crt .*| agent-check .*", "", config)
+    config = re.sub(r"router-(\d).example.com:.*", lambda match: f"127.0.0.1:{router_ports[int(match[1]) - 1]}", config)
+    config += f"listen statistics\n    bind 127.0.0.1:{statistics_port}\n    stats uri /\n"
+    return config.replace("bind :443", f"bind 127.0.0.1:{port}")
+
+
+async def fetch_statistics(session: aiohttp.ClientSession, statistics_port: int) -> list[list[str]]:
+    async with session.get(f"http://127.0.0.1:{statistics_port}/;csv") as response:
+        return [line.split(",") for line in (await response.text()).splitlines()]
+
+
+async def test_haproxy_sends_a_refused_resume_to_routers_that_are_not_ready(
+    tmp_path: Path, allocate_port: Callable[..., int]
+) -> None:
+    async def answer_on_majority(request: web.BaseRequest) -> web.Response:
+        return web.Response(status=503 if request.path.endswith("nf_minority") else 200)
+
+    async def answer_on_minority(request: web.BaseRequest) -> web.Response:
+        return web.Response(status=200 if request.path.endswith(("nf_minority", "healthz")) else 503)
+
+    async def fetch_statuses(path: str) -> list[int]:
+        return [(await session.get(f"http://127.0.0.1:{port}{path}")).status for _ in range(4)]
+
+    async def is_minority_down() -> bool:
+        return any(
+            row[0] == "clients" and row[17] == "DOWN" for row in await fetch_statistics(session, statistics_port)
+        )
+
+    port, statistics_port, config_file = allocate_port(), allocate_port(), tmp_path / "haproxy.cfg"
+    async with (
+        RawTestServer(answer_on_majority) as majority,
+        RawTestServer(answer_on_minority) as minority,
+        aiohttp.ClientSession() as session,
+    ):
+        config_file.write_text(build_checking_config(port, statistics_port, [majority.port] * 2 + [minority.port]))
+        async with run_proxy(statistics_port, "/usr/sbin/haproxy", "-db", "-f", config_file):
+            await wait_until(is_minority_down, 30)
+
+            assert 200 in await fetch_statuses("/v1/streams/nf_minority")
+            assert await fetch_statuses("/v1/streams/nf_majority") == await fetch_statuses("/v1/models") == [200] * 4
+
+
 async def test_haproxy_uses_live_routers_while_none_is_ready_and_hides_private_routes(
     tmp_path: Path, allocate_port: Callable[..., int]
 ) -> None:
@@ -215,17 +260,12 @@ async def test_haproxy_uses_live_routers_while_none_is_ready_and_hides_private_r
             return response.status
 
     async def are_ready_backends_down() -> bool:
-        async with session.get(f"http://127.0.0.1:{statistics_port}/;csv") as response:
-            rows = [line.split(",") for line in (await response.text()).splitlines()]
+        rows = await fetch_statistics(session, statistics_port)
         return {row[17] for row in rows if row[0] in ("clients", "workers")} == {"DOWN"}
 
     port, statistics_port, config_file = allocate_port(), allocate_port(), tmp_path / "haproxy.cfg"
     async with RawTestServer(answer_request) as router, aiohttp.ClientSession() as session:
-        config = (DEPLOY_DIRECTORY / "haproxy.cfg").read_text().replace("100000", "200")
-        config = re.sub(r" check-ssl| ssl verify .*| ssl crt .*| agent-check .*", "", config)
-        config = re.sub(r"router-\d.example.com:.*", f"127.0.0.1:{router.port}", config)
-        config += f"listen statistics\n    bind 127.0.0.1:{statistics_port}\n    stats uri /\n"
-        config_file.write_text(config.replace("bind :443", f"bind 127.0.0.1:{port}"))
+        config_file.write_text(build_checking_config(port, statistics_port, [router.port] * 3))
         async with run_proxy(statistics_port, "/usr/sbin/haproxy", "-db", "-f", config_file):
             await wait_until(are_ready_backends_down, 30)
 
