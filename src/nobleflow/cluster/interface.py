@@ -104,6 +104,9 @@ class MembershipView(Protocol):
 
     def get_peer(self, process_id: ProcessId) -> Peer | None: ...
 
+    def take_introducer_ids(self) -> list[ProcessId]:
+        """Return the live peers that have introduced themselves since the last call: they may not hear this process."""
+
     def publish_load(self, load: ProcessLoad) -> None: ...
 
     def announce_to_peers(self, topic: str, payload: bytes) -> None:

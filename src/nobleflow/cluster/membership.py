@@ -103,6 +103,7 @@ class Membership(MemberView):
         self.congestion = CongestionMonitor(info.process_id)
         self.balancer = LoadBalancer(info, self, random)
         self.slowness = SlownessMonitor(info, self)
+        self._introducer_ids: dict[ProcessId, None] = {}
         self._round_count = 0
         self._probe_count = random.randrange(1 << 16)
 
@@ -125,6 +126,10 @@ class Membership(MemberView):
         """Return the routers that have been silent for `retention_seconds`, and that no operator has retired."""
         return list(self._forgotten_addresses)
 
+    def take_introducer_ids(self) -> list[ProcessId]:
+        process_ids, self._introducer_ids = list(self._introducer_ids), {}
+        return process_ids
+
     def get_own_record(self) -> MemberRecord:
         return MemberRecord(self._info, self._build_heartbeats([self._info.process_id]))
 
@@ -142,6 +147,8 @@ class Membership(MemberView):
             # The link proves that this boot runs. If its version is behind the dead boot's, the answer raises it.
             self._add_boots([info], self._clock.monotonic() - FAILURE_TIMEOUT_SECONDS)
         self._merge_records([info], record.heartbeat)
+        if is_introduction and not is_joining:
+            self._introducer_ids[info.process_id] = None
         if is_joining or is_introduction:
             self._host.send_membership_message(info.process_id, Gossip(self._build_heartbeats()))
         return None

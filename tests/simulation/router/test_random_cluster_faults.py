@@ -25,6 +25,7 @@ SEED_COUNTS = {
     "large": (2, 2),
     "attrition": (2, 5),
     "models": (2, 4),
+    "partitions": (2, 6),
 }
 """For each kind of scenario, the number of tests and of seeds in each."""
 

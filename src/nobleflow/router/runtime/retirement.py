@@ -34,6 +34,7 @@ class RetiringMembership:
         self.balancer = membership.balancer
         self.slowness = membership.slowness
         self.get_peer = membership.get_peer
+        self.take_introducer_ids = membership.take_introducer_ids
         self._membership = membership
 
     def publish_load(self, load: ProcessLoad) -> None:

@@ -18,7 +18,7 @@ from nobleflow.scheduling.workers.inquiries import ROUND_SECONDS, InquirySender,
 from nobleflow.scheduling.workers.session import WorkerSession
 
 _MAX_PROBED_COUNT = 4
-"""Of the processes with a demand, and of the routers to which a worker could move for each."""
+"""Of the peers that may not reach this process, and of the routers to which a worker could move for each."""
 _MAX_MOVES_PER_DEMAND = 8
 _MIN_CONNECTION_SECONDS = 1.0
 
@@ -48,23 +48,24 @@ class WorkerLender:
         if now < self._next_round_at:
             return
         self._next_round_at = now + ROUND_SECONDS
-        targets = self._reachability.list_silent_routers()
-        for demand in self._list_cut_off_demands(now):
-            if peer := self._membership.get_peer(demand.process_id):
-                targets.append(peer.info)
-            for pool in demand.pools:
+        router_key = get_router_key(self._local_id)
+        demands = [item for item in self._demands.iterate_demands(now) if router_key in item.unreachable_router_keys]
+        cut_link_ids = self._probe_links([demand.process_id for demand in demands])
+        for demand in demands:
+            for pool in demand.pools if demand.process_id in cut_link_ids else ():
                 self._move_workers(sessions, demand, pool, now)
+        self._probe_links(self._membership.take_introducer_ids())
+        cut_off_peers = filter(None, map(self._membership.get_peer, self._reachability.cut_link_ids))
+        targets = *self._reachability.list_silent_routers(), *(peer.info for peer in cut_off_peers)
         targets_by_key = {get_router_key(info.process_id): info for info in targets}
         self._inquiries.start_round(sessions, targets_by_key, now, has_ledger=has_ledger)
 
-    def _list_cut_off_demands(self, now: float) -> list[UnmetDemand]:
-        """A request also stays unanswered while this process is slow, so only a probe proves that the link is cut."""
-        router_key, cut_link_ids = get_router_key(self._local_id), self._reachability.cut_link_ids
-        demands = [item for item in self._demands.iterate_demands(now) if router_key in item.unreachable_router_keys]
-        demands.sort(key=lambda demand: (demand.process_id not in cut_link_ids, self._random.random()))
-        demands = demands[:_MAX_PROBED_COUNT]
-        self._reachability.list_reachable_peers([demand.process_id for demand in demands])
-        return [demand for demand in demands if demand.process_id in cut_link_ids]
+    def _probe_links(self, process_ids: list[ProcessId]) -> list[ProcessId]:
+        """Return those whose link is cut. A slow process misses answers too, so only a probe tells."""
+        cut_link_ids = self._reachability.cut_link_ids
+        process_ids.sort(key=lambda key: (key not in cut_link_ids, self._random.random()))
+        self._reachability.list_reachable_peers(process_ids[:_MAX_PROBED_COUNT])
+        return [key for key in process_ids[:_MAX_PROBED_COUNT] if key in cut_link_ids]
 
     def _move_workers(
         self, sessions: Collection[WorkerSession], demand: UnmetDemand, pool: PoolDemand, now: float
