@@ -73,6 +73,12 @@ class Process:
     def build_snapshot(self, segment_id: bytes) -> list[bytes]:
         return [b"%d" % self.entry_counts.get(segment_id, 0), *[ITEM] * 50]
 
+    def find_entry_prompts(self, payload: bytes) -> list[tuple[int, range]]:
+        return []
+
+    def find_snapshot_prompts(self, part_count: int, read_part: object) -> list[tuple[int, int]]:
+        return []
+
     def restore_snapshot(self, segment_id: bytes, parts: list[bytes]) -> None:
         self.entry_counts[segment_id] = int(parts[0])
 

@@ -115,9 +115,9 @@ def test_background_retry_that_closes_between_two_readers_is_released(monkeypatc
 def test_prompt_is_archived_only_if_its_caller_has_the_receipt(monkeypatch, has_receipt):
     archives, archive_stream = [], Segment.archive_stream
 
-    def record_archive(segment, stream_index, data):
+    def record_archive(segment, stream_index, data, **options):
         archives.append(data)
-        archive_stream(segment, stream_index, data)
+        archive_stream(segment, stream_index, data, **options)
 
     monkeypatch.setattr(Segment, "archive_stream", record_archive)
     cluster = create_cluster_with_one_slot(round_trip_seconds=0.3)
