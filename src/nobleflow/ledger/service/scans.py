@@ -1,6 +1,7 @@
 """Reads that run beside the writer."""
 
 import asyncio
+import logging
 from collections.abc import Sequence
 
 from nobleflow.ledger.log import directories, reports
@@ -55,6 +56,8 @@ from nobleflow.protocol.ledger import (
 MAX_CONCURRENT_REPORTS = 3
 """Less than a storage's scan connections, so that slow reports never delay the retention."""
 
+logger = logging.getLogger(__name__)
+
 
 class Scanner:
     def __init__(self, storage: LedgerStorage) -> None:
@@ -77,6 +80,11 @@ class Scanner:
             return OperationError("invalid", f"the search exceeded {timeout_seconds=}; limit it to a shorter period")
         except TemporarySpaceError as error:
             return OperationError("invalid", f"{error}; limit the report to a shorter period, or set TMPDIR")
+        except StorageUnavailableError:
+            raise
+        except Exception as error:  # Without a response, the client would wait for its timeout.
+            logger.exception("scan has a defect", extra={"operation": type(operation).__name__})
+            return OperationError("conflict", f"the scan raised {error!r}; see the service's log")
 
     async def _compute_result(self, operation: ScanOperation) -> Result:
         storage, log = self._storage, get_log(self._storage)

@@ -3,7 +3,8 @@
 import logging
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from nobleflow.ledger.rules import apply_operation, collect_keys
@@ -44,7 +45,8 @@ class LocalWriter:
         def apply_operations(state: LedgerState) -> Commit:
             state.unix_time = time.time()
             state.receipt_time = compute_receipt_time(state.totals, state.unix_time)
-            results = [apply_operation(state, operation) for operation in operations]
+            with _convert_defects():
+                results = [apply_operation(state, operation) for operation in operations]
             writer_id, commit_count = self._marker
             # Clients get only this service's markers, so one must also follow the commits of another.
             has_other_commits = state.other_commit_count != self._other_commit_count
@@ -53,15 +55,26 @@ class LocalWriter:
             return Commit(results, state.totals, state.changes.commit_marker, state.other_commit_count)
 
         try:
-            commit = await self._storage.run_transaction(collect_keys(operations), apply_operations, shards)
+            with _convert_defects():
+                keys = collect_keys(operations)
+            commit = await self._storage.run_transaction(keys, apply_operations, shards)
         except ConstraintError as error:
-            # A damaged row must not stop the whole ledger, so bisect to the operation that touches it.
+            # A damaged row or a defective rule must not stop the whole ledger, so bisect to its operation.
             if len(operations) > 1:
                 middle = len(operations) // 2
                 first = await self.commit_transaction(operations[:middle], shards)
                 second = await self.commit_transaction(operations[middle:], shards)
                 return Commit(first.results + second.results, second.totals, second.marker or first.marker)
-            logger.error("operation violates a constraint", extra={"reason": str(error)})
+            logger.error("operation violates a constraint", extra={"reason": str(error)}, exc_info=error.__cause__)
             return Commit([OperationError("conflict", f"the database refused the operation; run an audit: {error}")])
         self._marker, self._other_commit_count = commit.marker or self._marker, commit.other_commit_count
         return commit
+
+
+@contextmanager
+def _convert_defects() -> Iterator[None]:
+    """If the service ended instead, the client would send the same operation to each of its successors."""
+    try:
+        yield
+    except Exception as error:
+        raise ConstraintError(f"a rule raised {error!r}") from error
