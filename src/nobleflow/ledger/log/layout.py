@@ -28,6 +28,7 @@ from nobleflow.ledger.state import (
     KeyBinding,
     KeyName,
     ReceiptRecord,
+    TransferKey,
     Wallet,
     get_partition_time,
 )
@@ -81,6 +82,7 @@ decode_earnings = msgspec.msgpack.Decoder(Earnings).decode
 decode_wallets = msgspec.msgpack.Decoder(list[Wallet | None]).decode
 decode_records = msgspec.msgpack.Decoder(list[ReceiptRecord | None]).decode
 decode_earnings_rows = msgspec.msgpack.Decoder(list[Earnings | None]).decode
+decode_amounts = msgspec.msgpack.Decoder(list[int]).decode
 decode_switch = msgspec.msgpack.Decoder(Switch).decode
 
 
@@ -139,6 +141,14 @@ def locate_audited_pay(worker_ids: Iterable[str]) -> Locations:
 def locate_revocations(subjects: Iterable[str]) -> Locations:
     """The table `revocations` has the same subjects. These rows spare each reservation two queries."""
     return _locate_by_hash(REVOCATION_PREFIX, 1 << 6, subjects)
+
+
+def locate_transfers(keys: Iterable[TransferKey]) -> Locations:
+    return _locate_by_hash(b"m", 1 << 12, map(" ".join, keys))
+
+
+def locate_withdrawals(worker_ids: Iterable[str]) -> Locations:
+    return _locate_by_hash(b"o", 1 << 6, worker_ids)
 
 
 def locate_retry_marks(groups: Iterable[CallGroup]) -> Locations:

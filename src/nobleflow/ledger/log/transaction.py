@@ -16,6 +16,7 @@ from nobleflow.ledger.log.audit_rows import load_audit_rows, store_audit_rows
 from nobleflow.ledger.log.cache import Batch, PageCache, decode_page
 from nobleflow.ledger.log.items import pack_encodings
 from nobleflow.ledger.log.layout import Earnings, Locations, Switch, decode_record, encode_row
+from nobleflow.ledger.log.transfer_rows import load_transfer_rows, store_transfer_rows
 from nobleflow.ledger.log.usage_sums import store_usage_sums
 from nobleflow.ledger.state import (
     ACCEPTED_STATES,
@@ -98,7 +99,11 @@ class LogTransaction:
         yield from self.load_api_keys(self._list_api_keys(keys))
         if audited_worker_ids := keys.audited_worker_ids | keys.worker_ids:
             yield from load_audit_rows(self._cache, self.state, audited_worker_ids)
+        if has_transfers := bool(keys.transfers or keys.worker_ids):
+            yield from load_transfer_rows(self._cache, self.state, keys)
         outcome = apply(self.state)
+        if has_transfers:
+            store_transfer_rows(self.batch, self.state, keys.transfers)
         if audited_worker_ids:
             store_audit_rows(self.batch, self.state)
         yield from self._store_changes()
