@@ -11,6 +11,9 @@ import pytest
 from nobleflow.ledger.rules import apply_operation, collect_keys
 from nobleflow.ledger.service.retention import delete_expired_partitions
 from nobleflow.ledger.state import LedgerState, StateKeys
+from nobleflow.ledger.storage.postgres import PostgresStorage
+from nobleflow.ledger.storage.sqlite import SqliteStorage
+from nobleflow.ledger.wallets import audit
 from nobleflow.protocol.ledger import (
     Audit,
     GetReceipts,
@@ -118,3 +121,25 @@ async def test_audit_reports_a_refund_that_exceeds_its_charge_or_the_budget(ledg
 
     [violation] = (await ledger.execute(Audit())).violations
     assert expected_text in violation
+
+
+async def test_audit_reads_refunds_in_pages_and_sums_those_of_a_receipt_across_pages(ledger, database, monkeypatch):
+    receipts = [await settle_attempt(ledger, 0, 5, is_undelivered=True) for _ in range(5)]
+    monkeypatch.setattr(audit, "_REFUND_PAGE_ROWS", 1)
+    storage_type, row_counts = PostgresStorage if database.dsn else SqliteStorage, []
+    read_snapshot = storage_type.read_snapshot
+
+    async def count_rows(storage, *queries):
+        results = await read_snapshot(storage, *queries)
+        row_counts.extend(len(rows) for rows in results if rows and str(rows[0][0]).startswith(("nf_", "alice")))
+        return results
+
+    monkeypatch.setattr(storage_type, "read_snapshot", count_rows)
+    await database.change_rows(
+        f"UPDATE transfers SET transfer_id = '{receipts[2]}:other' WHERE transfer_id = '{receipts[0]}:undelivered'"
+    )
+
+    [violation] = (await ledger.execute(Audit())).violations
+
+    assert f"{receipts[2]}: refunded=10" in violation
+    assert max(row_counts) == 1

@@ -1,7 +1,7 @@
 """Recomputes every stored balance from the transfers and the receipts, independently of the rules."""
 
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from nobleflow.ledger.state import ReceiptRecord
@@ -76,9 +76,7 @@ EXCEEDED_BUDGETS = f"""
     ) AS refunds LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || account_id
     WHERE refunded > coalesce(next_attempt, 0) OR refunded > {WALLET_BUDGET}
     ORDER BY account_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
-_RECEIPT_REFUNDS = f"""
-    SELECT substr(transfer_id, 1, {_RECEIPT_LENGTH}), account_id, sum(amount) FROM transfers
-    WHERE kind = 'receipt_refund' AND transfer_id >= $1 GROUP BY 1, 2 ORDER BY 1, 2"""
+_RECEIPT_REFUNDS = "SELECT account_id, kind, transfer_id, amount FROM transfers WHERE kind = 'receipt_refund'"
 _EXPIRY_TIME = "SELECT max(expired_before) FROM totals"
 _TRANSFER_SUMS = "SELECT kind, sum(amount) FROM transfers GROUP BY kind"
 _SUMS = """
@@ -167,11 +165,8 @@ async def list_excess_refunds(
     """Compare each retained receipt's refunds with its charge. A charge never changes, so a later snapshot will do."""
     (((expired_before,),),) = await storage.read_snapshot(Query(_EXPIRY_TIME))
     first_receipt = encode_receipt(min(expired_before, MAX_UNIX_SECONDS).to_bytes(4).ljust(35, b"\0"))
-    (refund_rows,) = await storage.read_snapshot(Query(_RECEIPT_REFUNDS, (first_receipt,)))
     violations = []
-    for index in range(0, len(refund_rows), _REFUND_PAGE_ROWS):
-        page_rows = refund_rows[index : index + _REFUND_PAGE_ROWS]
-        refunds = {(decode_receipt(row[0]), row[1]): int(row[2]) for row in page_rows}
+    async for refunds in _scan_refund_sums(storage, first_receipt):
         selection = "SELECT receipt, wallet_id, charged FROM all_receipts WHERE true"
         query = build_filtered_query(selection, {"receipt IN": tuple(receipt for receipt, _ in refunds)}, "receipt")
         records = await read_page_records(receipt for receipt, _ in refunds) if read_page_records else []
@@ -183,6 +178,25 @@ async def list_excess_refunds(
             if refunded > charged and get_segment_time(receipt) >= expired_before:
                 violations.append(f"receipt={encode_receipt(receipt)}: {refunded=} to {wallet_id=} exceeds {charged=}")
     return violations
+
+
+async def _scan_refund_sums(storage: LedgerStorage, first_receipt: str) -> AsyncIterator[dict[tuple[bytes, str], int]]:
+    """Yield pages of sums by receipt and wallet. In the order of the table's key, the rows of each sum are adjacent."""
+    key = "account_id, kind, transfer_id"
+    filters: dict[str, object] = {"transfer_id >=": first_receipt}
+    sums: Counter[tuple[bytes, str]] = Counter()
+    while rows := (
+        await storage.read_snapshot(build_filtered_query(_RECEIPT_REFUNDS, filters, key, _REFUND_PAGE_ROWS))
+    )[0]:
+        for wallet_id, _, transfer_id, amount in rows:
+            sums[decode_receipt(transfer_id[:_RECEIPT_LENGTH]), wallet_id] += amount
+        filters[f"({key}) >"] = tuple(rows[-1])[:3]
+        last_key, last_sum = sums.popitem()  # The next page may continue it.
+        if sums:
+            yield sums
+        sums = Counter({last_key: last_sum})
+    if sums:
+        yield sums
 
 
 def _describe_differences(id_name: str, column_names: Sequence[str], rows: Sequence[Row]) -> list[str]:
