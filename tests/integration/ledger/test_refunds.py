@@ -131,7 +131,7 @@ async def test_audit_reads_refunds_in_pages_and_sums_those_of_a_receipt_across_p
 
     async def count_rows(storage, *queries):
         results = await read_snapshot(storage, *queries)
-        row_counts.extend(len(rows) for rows in results if rows and str(rows[0][0]).startswith(("nf_", "alice")))
+        row_counts.extend(len(rows) for rows in results if rows and "nf_" in str(tuple(rows[0])[:2]))
         return results
 
     monkeypatch.setattr(storage_type, "read_snapshot", count_rows)

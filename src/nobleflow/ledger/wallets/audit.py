@@ -76,7 +76,13 @@ EXCEEDED_BUDGETS = f"""
     ) AS refunds LEFT JOIN fences ON subject = '{BUDGET_SUBJECT_PREFIX}' || account_id
     WHERE refunded > coalesce(next_attempt, 0) OR refunded > {WALLET_BUDGET}
     ORDER BY account_id LIMIT {MAX_REPORTED_ACCOUNTS}"""
-_RECEIPT_REFUNDS = "SELECT account_id, kind, transfer_id, amount FROM transfers WHERE kind = 'receipt_refund'"
+_RECEIPT_REFUNDS = f"""
+    SELECT sequence, substr(transfer_id, 1, {_RECEIPT_LENGTH}), account_id, (
+        SELECT sum(amount) FROM transfers WHERE account_id = refunds.account_id AND kind = 'receipt_refund'
+        AND transfer_id >= substr(refunds.transfer_id, 1, {_RECEIPT_LENGTH})
+        AND transfer_id < substr(refunds.transfer_id, 1, {_RECEIPT_LENGTH}) || ';'
+    ) FROM transfers AS refunds WHERE kind = 'receipt_refund'"""
+"""Each refund with the sum of its receipt's. In the order of `sequence`, their receipts share few pages."""
 _EXPIRY_TIME = "SELECT max(expired_before) FROM totals"
 _TRANSFER_SUMS = "SELECT kind, sum(amount) FROM transfers GROUP BY kind"
 _SUMS = """
@@ -177,26 +183,20 @@ async def list_excess_refunds(
             charged = charges.get((receipt, wallet_id), 0)
             if refunded > charged and get_segment_time(receipt) >= expired_before:
                 violations.append(f"receipt={encode_receipt(receipt)}: {refunded=} to {wallet_id=} exceeds {charged=}")
-    return violations
+    return list(dict.fromkeys(violations))
 
 
 async def _scan_refund_sums(storage: LedgerStorage, first_receipt: str) -> AsyncIterator[dict[tuple[bytes, str], int]]:
-    """Yield pages of sums by receipt and wallet. In the order of the table's key, the rows of each sum are adjacent."""
-    key = "account_id, kind, transfer_id"
+    """Yield pages of sums by receipt and wallet. A receipt with several refunds may be in several pages."""
     filters: dict[str, object] = {"transfer_id >=": first_receipt}
-    sums: Counter[tuple[bytes, str]] = Counter()
-    while rows := (
-        await storage.read_snapshot(build_filtered_query(_RECEIPT_REFUNDS, filters, key, _REFUND_PAGE_ROWS))
-    )[0]:
-        for wallet_id, _, transfer_id, amount in rows:
-            sums[decode_receipt(transfer_id[:_RECEIPT_LENGTH]), wallet_id] += amount
-        filters[f"({key}) >"] = tuple(rows[-1])[:3]
-        last_key, last_sum = sums.popitem()  # The next page may continue it.
-        if sums:
-            yield sums
-        sums = Counter({last_key: last_sum})
-    if sums:
-        yield sums
+    while True:
+        (rows,) = await storage.read_snapshot(
+            build_filtered_query(_RECEIPT_REFUNDS, filters, "sequence", _REFUND_PAGE_ROWS)
+        )
+        if not rows:
+            return
+        yield {(decode_receipt(receipt), wallet_id): int(amount) for _, receipt, wallet_id, amount in rows}
+        filters["sequence >"] = rows[-1][0]
 
 
 def _describe_differences(id_name: str, column_names: Sequence[str], rows: Sequence[Row]) -> list[str]:
