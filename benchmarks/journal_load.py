@@ -29,6 +29,7 @@ from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
 from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage.file_storage import FileStorage
+from nobleflow.protocol.versions import ClusterVersion
 
 PROCESS_IDS = (1, 2, 3)
 OLD_SEGMENTS_PER_PROCESS = 11
@@ -60,6 +61,7 @@ class Process:
             send_message=lambda receiver, message: self.outboxes.setdefault(receiver, []).append(message),
             request_flush=lambda: None,  # Every tick flushes.
             record_generation=lambda operation, callback: None,  # No member restarts or is replaced.
+            cluster_version=ClusterVersion(),
             list_alive_peers=list,
         )
 

@@ -89,6 +89,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Fences from the ledger](ledger-fences.md) | Stopping copies of a segment that has ended elsewhere |
 | [Ledger confirmation](ledger-confirmation.md) | Restarted members wait for the ledger without a timeout, and what `force-close` requires |
 | [Erasure recovery](erasure-recovery.md) | The earlier rules by which holders guessed whether they had missed a deletion |
+| [Ledger arbitration](ledger-arbitration.md) | The ledger decides a generation for one of two voters, and for the last member that exits |
 | [Deletion lookups](deletion-lookups.md) | Asking the ledger before each read of a settled stream |
 | [Elections](journal-elections.md) | Avoiding split votes without a random delay |
 | [Storage](journal-storage.md) | One log per process, compared with embedded stores |

@@ -1,6 +1,6 @@
 # history-3: two empty disks cost a segment its streams, although the third had them all
 
-Status: open
+Status: fixed
 
 ## Found
 history-3, by an independent tester of clients' histories (a model).
@@ -36,5 +36,13 @@ Release 0.3.0 needed no command in this case.
 `test_segment_waits_for_a_forced_close_although_its_only_copy_is_complete` in `tests/simulation/journal/test_lost_copies.py` checks it.
 
 An independent reviewer of the tests (a model) noted that the 410 of a stream without any copy is avoidable: a router could send
-`journal_lost` with the count 0 from the ledger's released receipt. That was not built, and only that part is still open. Expected to fail, in
-`tests/known_issues/test_journal_issues.py`: `test_history_3_stream_that_the_remaining_copy_lacks_ends_as_interrupted`.
+`journal_lost` with the count 0 from the ledger's released receipt.
+
+## The fix of the 410 in 0.7.0
+A holder that lacks a stream of a revoked segment reads its receipt from the ledger. If `force-close` has released it, the stream ends as `journal_lost` with the count 0.
+That also covers the outcome `released`. The ledger has no other field of the request than the model and the prices, so such a response has default values for them.
+
+`tests/simulation/journal/test_force_close.py`: `test_stream_that_the_remaining_copy_lacks_ends_as_interrupted`, which was the expected failure. `tests/integration/test_router_removal.py`:
+`test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_released`, which used to require the 410.
+
+Such a read costs two ledger operations. A holder still answers 410 until it has the revocation, which its next contact with the ledger brings.

@@ -1,6 +1,6 @@
 # journal-2: new segments counted on a router that had long been dead
 
-Status: open
+Status: fixed
 
 ## Found
 journal-2, by an independent tester of the journal (a model).
@@ -38,8 +38,14 @@ third. That passed the test below. But after any restart of the whole cluster in
 segments then lack it for 3 to 4 s after its start. In the simulator, the loss of another router in that time stopped their
 streams, which continue today. Counting the wait in `repairing_segment_count` needs a report from each process, and was not built.
 
-Expected to fail, in `tests/known_issues/test_partition_issues.py`:
-`test_journal_2_crash_is_safe_once_two_restarted_routers_repair_no_segment`.
-
 The tester's script requires `repairing_segment_count` to be 0 as soon as both routers are ready. It is 1 for up to 0.1 s longer, so the
 script often ends in its set-up. With a wait for that count it passed 3 of 3 runs.
+
+## The fix in 0.7.0
+From cluster version 3 on, a segment begins with two voters whenever its third router is down. That is the second fix above, for any absence. What spoke against it is gone:
+if another router fails before the third has been added, the remaining voter [adds it through the ledger](../ledger-arbitration.md).
+No new segment counts on a router that is known to be down, so a `repairing_segment_count` of 0 is true.
+
+`tests/simulation/router/test_graceful_exits.py`: `test_crash_is_safe_once_two_restarted_routers_repair_no_segment`, which was the expected failure. Its second case, an absence of 3 s, failed in the same way.
+
+Each segment that opens during a rolling restart of three routers costs two records in the ledger, and a change of members.

@@ -1,6 +1,6 @@
 # known-7: overlapping graceful restarts of over 10 s stranded streams
 
-Status: open
+Status: fixed
 
 ## Found
 known-7, from the known issues of release 0.3.0; reproduced by an independent tester (a model).
@@ -36,5 +36,13 @@ that advance today.
 Stopping the last router of a cluster that has just lost one takes `drain_timeout_seconds` while streams are open. If a healthy
 cluster is stopped one router at a time, the last one can take 10 s.
 
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_known_7_stream_continues_after_overlapping_graceful_restarts`.
+## The fix in 0.7.0
+The last member [seals the generation in the ledger](../ledger-arbitration.md) before it exits, and any two members then continue. The ledger admits only each member's first boot,
+which is what a record on a disk could not ensure. That covers all three cases: a failed third router, a stopped one, and three concurrent drains.
+Without the ledger, or below cluster version 3, the earlier waits and limits apply.
+
+`tests/simulation/router/test_graceful_exits.py`: `test_stream_continues_after_a_restart_that_outlasts_the_other_routers_drain`, which was the expected failure, and
+`test_stream_continues_on_any_two_routers_after_overlapping_graceful_stops`. `tests/integration/test_router_loss.py`: `test_any_two_routers_continue_after_overlapping_graceful_stops`.
+The test of the slow restart above is now `test_leader_that_cannot_seal_waits_for_a_slow_restart_of_its_only_follower`.
+
+Beside a failed router, the last one now exits with 0 after 10 s, instead of with 1 after `drain_timeout_seconds`. A shutdown of all routers without the ledger takes up to 1 s longer.

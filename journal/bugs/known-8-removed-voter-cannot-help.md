@@ -1,6 +1,6 @@
 # known-8: two of three routers wait if the leader fails before a removed one is added again
 
-Status: open
+Status: fixed
 
 ## Found
 known-8, from the known issues of release 0.3.0; reproduced by an independent tester (a model).
@@ -35,5 +35,10 @@ A second review (by a model) tried three designs against the proof, on paper:
 ## Test
 The model's weakening `last_voter_adds_members` is the attempt, and finds two configurations in one generation in 13 steps.
 
-The expected failure in `tests/known_issues/test_journal_issues.py` shows what remains:
-`test_known_8_stream_continues_on_two_routers_that_never_crashed`.
+## The fix in 0.7.0
+The third design above is [built](../ledger-arbitration.md): one of two voters asks the ledger for a generation with a third member. It needs cluster version 3.
+
+`tests/simulation/router/test_graceful_exits.py`: `test_stream_continues_with_a_removed_router_if_one_of_two_voters_fails`, whose first case was the expected failure.
+`tests/integration/test_router_loss.py`: `test_one_of_two_voters_continues_with_the_returning_third_router`. The rules' tests are in `tests/simulation/journal/test_arbitration.py`.
+
+The cost is the one that the proof requires: after a crash of one of two voters, the segment waits for the ledger.

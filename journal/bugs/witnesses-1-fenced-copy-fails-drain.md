@@ -1,6 +1,6 @@
 # witnesses-1: a router with a fenced copy could not stop gracefully
 
-Status: open
+Status: fixed
 
 ## Found
 witnesses-1, a lead that a maintainer of the journal (a model) reproduced on real processes.
@@ -20,8 +20,12 @@ Passing the fence to it in a `VoteReply` caused [absences-1](absences-1-obsolete
 
 ## Test
 `tests/integration/test_ledger_fences.py`: `test_router_with_a_fenced_copy_exits_with_0`. `tests/simulation/journal/test_ledger_fences.py`:
-`test_copy_of_a_force_closed_segment_does_not_delay_a_drain`. The expected failure in `tests/known_issues/test_journal_issues.py`:
-`test_witnesses_1_obsolete_segment_does_not_prevent_a_graceful_exit`.
+`test_copy_of_a_force_closed_segment_does_not_delay_a_drain`.
 
 ## Cost
 None.
+
+## The fix in 0.7.0
+A `VoteReply` says whether its sender is fenced, and a drain awaits no election with such a peer. Unlike the change that caused absences-1, the flag fences nobody, and changes no vote.
+
+`tests/simulation/journal/test_ledger_fences.py`: `test_obsolete_segment_does_not_prevent_a_graceful_exit`, which was the expected failure.

@@ -77,6 +77,39 @@ async def test_both_remaining_routers_restart_gracefully(start_probe: ProbeFacto
     await probe.verify_streams(stream)
 
 
+async def test_any_two_routers_continue_after_overlapping_graceful_stops(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=2)
+    cluster = probe.cluster
+    stream = await probe.start_stream(ENDLESS)
+    leader, follower, crashed = await list_replicas(probe, stream)
+    await cluster.kill([crashed])
+    for router in (follower, leader):
+        router.send_signal(signal.SIGTERM)
+        assert await router.wait_for_exit() == 0
+    for router in (follower, crashed):
+        await cluster.restart(router)
+    await cluster.wait_until_ready([follower, crashed])
+    await stream.wait_for_new_tokens(50)
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+
+
+async def test_one_of_two_voters_continues_with_the_returning_third_router(start_probe: ProbeFactory) -> None:
+    probe = await start_probe(worker_count=2)
+    cluster = probe.cluster
+    leader, follower, absent = cluster.routers
+    await cluster.kill([absent])
+    await run_json_command(cluster, "drain", absent.node_id, "--force")
+    stream = await probe.start_stream(ENDLESS, router=leader)
+    assert len(await list_replicas(probe, stream)) == 2
+    await cluster.kill([leader])
+    await cluster.restart(absent)
+    await cluster.wait_until_ready([follower, absent])
+    await stream.wait_for_new_tokens(50)
+    await probe.cancel_stream(stream)
+    await probe.verify_streams(stream)
+
+
 async def test_retiring_a_router_fails_while_its_segments_have_no_quorum(start_probe: ProbeFactory) -> None:
     probe = await start_probe(router_count=5, worker_count=1)
     stream = await probe.start_stream(ENDLESS)

@@ -5,7 +5,7 @@ import shutil
 from nobleflow.router.runtime.data_directory import read_members
 from tests.support.integration.commands import run_command, run_json_command
 from tests.support.integration.operations import break_disk, list_replicas
-from tests.support.integration.probe import ENDLESS, build_refusal
+from tests.support.integration.probe import ENDLESS
 from tests.support.waiting import wait_until
 
 
@@ -29,7 +29,12 @@ async def test_segment_without_a_live_copy_fails_drain_and_status_until_it_is_re
     assert (result["outcome"], result["released_reservation_count"]) == ("released", 1)
     for router in old_routers:
         await run_json_command(cluster, "drain", router.node_id, "--force")
-    assert await probe.resume_stream(stream.receipt).wait_for_end() == build_refusal(410, "expired")
+    end = await probe.resume_stream(stream.receipt).wait_for_end()
+    assert end == {"event": "interrupted", "reason": "journal_lost", "token_count": 0}
+    headers = {"Authorization": f"Bearer {stream.api_key}"}
+    url = f"{cluster.routers[-1].url}/v1/streams/{stream.receipt}"
+    async with probe.session.get(url, params={"after": len(stream.token_ids) - 1}, headers=headers) as response:
+        assert '"journal_lost"' in await response.text()
     await probe.verify_balance(charged_count=0)
 
 

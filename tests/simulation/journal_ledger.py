@@ -2,9 +2,11 @@
 
 from collections.abc import Callable
 
+from nobleflow.ledger.metadata.version_rules import store_version
 from nobleflow.ledger.rules import apply_operation
 from nobleflow.ledger.state import LedgerState
 from nobleflow.protocol.ledger import RecordGeneration, SegmentRecord
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 
 
 class JournalLedger:
@@ -12,6 +14,7 @@ class JournalLedger:
 
     def __init__(self) -> None:
         self.state = LedgerState()
+        store_version(self.state, SUPPORTED_VERSIONS.newest)
         self.accepts_operations = self.delivers_results = True
         self._calls: list[tuple[RecordGeneration, Callable[[SegmentRecord], None]]] = []
         self._results: list[tuple[object, Callable]] = []

@@ -45,7 +45,7 @@ from nobleflow.network.tasks import run_background_tasks
 from nobleflow.network.tls import create_operator_context, create_server_context, require_tls_outside_loopback
 from nobleflow.network.version_file import load_cluster_version
 from nobleflow.protocol.identifiers import parse_receipt
-from nobleflow.protocol.ledger import Audit, ConfirmLedger, GetReceipts, ReleaseReceipt
+from nobleflow.protocol.ledger import RELEASED_END_REASON, Audit, ConfirmLedger, GetReceipts, ReleaseReceipt
 from nobleflow.protocol.versions import ClusterVersion
 
 app = typer.Typer()
@@ -191,7 +191,7 @@ def release_receipt(
         ledger.execute(ReleaseReceipt(receipt, info.wallet_id))
         # The operation's own count is 0 if its first response was lost.
         (info,) = ledger.execute(GetReceipts([receipt])).receipts
-        is_released = info is not None and info.end_reason == "released"
+        is_released = info is not None and info.end_reason == RELEASED_END_REASON
     print_record({"segment_id": segment_id.hex(), "released_count": int(is_released)}, as_json=as_json)
 
 

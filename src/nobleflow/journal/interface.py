@@ -136,6 +136,9 @@ class JournalPort(Protocol):
     def delete_archive_item(self, segment_id: SegmentId, item_index: int) -> bool:
         """Erase the item on all holders, also if it is written later. Return whether two routers have stored that."""
 
+    def is_closed_by_force(self, segment_id: SegmentId) -> bool:
+        """Return whether `force-close` has revoked the segment in the ledger, as far as this process knows."""
+
     def get_phase(self, segment_id: SegmentId) -> SegmentPhase: ...
 
     def get_leader(self, segment_id: SegmentId) -> ProcessId | None: ...
@@ -158,13 +161,13 @@ class JournalPort(Protocol):
 
     def list_open_segments(self) -> list[SegmentId]: ...
 
-    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> list[list[ProcessId]]:
+    def list_peers_needed_after_restart(self, *, includes_recovering: bool) -> dict[SegmentId, list[ProcessId]]:
         """Return the peers in those segments of three members in which no leader holds or can take a resignation.
 
         `includes_recovering` adds the segments in which this member is recovering and has no leader.
         """
 
-    def resign(self) -> None:
+    def resign(self, *, keeps_leadership: bool = False) -> None:
         """Call this before a graceful exit. A leader can then recover the next boot without the third member."""
 
     def has_unconfirmed_resignation(self) -> bool: ...

@@ -35,6 +35,7 @@ from nobleflow.protocol.ledger import (
     Operation,
     OperationError,
     ReceiptInfo,
+    ReceiptList,
     RecordDeletion,
     RecordGeneration,
     RecordRetry,
@@ -157,6 +158,9 @@ class LedgerClient:
     def read_wallets(self, operation: GetWallets, callback: Callable[[WalletList], None]) -> None:
         unknown_wallets = WalletList([None] * len(operation.wallet_ids))
         self._submit(self._queue.admissions, operation, _replace_error(callback, unknown_wallets))
+
+    def read_receipts(self, operation: GetReceipts, callback: Callable[[ReceiptList], None]) -> None:
+        self._submit_until_successful(operation, callback)
 
     def find_finished_receipts(
         self, operation: FindFinishedReceipts, callback: Callable[[FinishedReceipts], None]

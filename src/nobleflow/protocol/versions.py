@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 FIRST_VERSION = 1
 """That of release 0.5.0, and of a process that has not learned another yet."""
+ARBITRATION_VERSION = 3
+"""From this version on, the ledger can decide a segment's next generation."""
 
 
 class VersionRange(NamedTuple):

@@ -14,6 +14,7 @@ from nobleflow.journal.messages import JournalMessage
 from nobleflow.journal.storage.interface import StorageQueue
 from nobleflow.journal.storage.overwriting import is_overwritten
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS, ClusterVersion
 from tests.simulation.journal_ledger import JournalLedger
 from tests.support.simulation.memory_storage import MemoryDisk, MemoryStorage
 
@@ -77,6 +78,7 @@ class Node:
             send_message=lambda receiver_id, message: self.cluster.send_message(self, receiver_id, message),
             request_flush=lambda: setattr(self, "needs_flush", True),
             record_generation=self.cluster.ledger.record_generation,
+            cluster_version=self.cluster.cluster_version,
             list_alive_peers=lambda origin_ids: [
                 node.process_id for node in self.cluster.nodes if node.is_up and node is not self
             ],
@@ -183,6 +185,7 @@ class JournalCluster:
         self.config = config or JournalConfig()
         self.now = 0.0
         self.ledger = JournalLedger()
+        self.cluster_version = ClusterVersion(SUPPORTED_VERSIONS.newest)
         self.packets: list[Packet] = []
         self.committed: dict[SegmentId, list[bytes]] = {}
         self.commit_times: dict[tuple[SegmentId, int], float] = {}

@@ -5,9 +5,12 @@ from random import Random
 import pytest
 
 from nobleflow.ledger.rules import apply_operation
+from nobleflow.protocol.identifiers import parse_receipt
 from nobleflow.router.admin.segment_routes import LEADER_WAIT_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.workloads import add_small_worker, build_cluster, start_random_client
+from tests.simulation.stale_members import force_close
+from tests.support.simulation.router_scenarios import start_stream
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -56,3 +59,24 @@ def test_member_stays_alive_for_the_command_while_any_other_router_reaches_it():
     member.kill(is_power_loss=True)
 
     cluster.run_until(lambda: not peer.is_alive, timeout_seconds=LEADER_WAIT_SECONDS)
+
+
+def test_stream_that_the_remaining_copy_lacks_ends_as_interrupted():
+    cluster, first_client, (leader, follower, survivor) = start_stream(3)
+    cluster.add_worker(router=leader)
+    cluster.advance_time(1.5)
+    cluster.isolate_router(survivor)
+    client = cluster.open_stream(router=leader, answer_length=200)
+    cluster.run_until(lambda: client.receipt)
+    assert parse_receipt(client.receipt).segment_id == parse_receipt(first_client.receipt).segment_id
+    for caller, router in (first_client, leader), (client, follower):
+        caller.disconnect()
+        cluster.lose_router(router)
+    cluster.advance_time(10)
+    force_close(cluster, survivor, client)
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+    client.connect(survivor)
+    cluster.run_until(lambda: client.is_finished)
+
+    assert client.end == ("journal_lost", 0), client.error
+    assert cluster.ledger.get_record(client.receipt).charged == 0

@@ -242,23 +242,44 @@ def test_segment_of_two_members_waits_for_the_ledger_after_a_restart_of_all_rout
     assert_wait_for_ledger(cluster, client, members[0])
 
 
-@pytest.mark.parametrize("has_empty_disk", [False, True])
-@pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
-@pytest.mark.parametrize("member_count", [2, 3])
-def test_restart_of_one_member_needs_no_ledger(member_count, restarted_index, has_empty_disk):
+def restart_member_without_ledger(member_count, restarted_index, has_empty_disk, cluster_version, *, is_graceful=False):
     cluster, client, members = start_stream(3)
+    cluster.cluster_version.value = cluster_version
     for router in members[member_count:]:
         cluster.lose_router(router)
         cluster.advance_time(35)
     client.disconnect()
     cluster.ledger.outage_started_at = cluster.events.now
-    (restarted := members[restarted_index]).kill(is_power_loss=True)
+    restarted = members[restarted_index]
+    stop_gracefully(cluster, restarted) if is_graceful else restarted.kill(is_power_loss=True)
     if has_empty_disk:
         restarted.disks[0] = MemoryDisk()
     restarted.start()
+    return cluster, client, restarted
+
+
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+@pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize(
+    ("member_count", "cluster_version", "is_graceful"), [(2, 2, False), (2, 3, True), (3, 3, False)]
+)
+def test_restart_of_one_member_needs_no_ledger(
+    member_count, cluster_version, is_graceful, restarted_index, has_empty_disk
+):
+    cluster, client, restarted = restart_member_without_ledger(
+        member_count, restarted_index, has_empty_disk, cluster_version, is_graceful=is_graceful
+    )
 
     cluster.run_until(lambda: get_phase(restarted, client) == "active")
     assert_resumption(cluster, client, restarted)
+
+
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+@pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
+def test_crash_of_one_of_two_voters_waits_for_the_ledger(restarted_index, has_empty_disk):
+    cluster, client, restarted = restart_member_without_ledger(2, restarted_index, has_empty_disk, cluster_version=3)
+
+    assert_wait_for_ledger(cluster, client, restarted)
 
 
 def test_routers_that_wait_for_the_ledger_exit_gracefully_and_lose_nothing():
@@ -347,3 +368,13 @@ def test_obsolete_copy_does_not_fence_members_with_later_logs():
     cluster.advance_time(5)
 
     assert_resumption(cluster, client, current_members[0])
+
+
+@pytest.mark.parametrize("router_index", range(3))
+def test_obsolete_segment_does_not_prevent_a_graceful_exit(router_index):
+    cluster, _ = expire_stream_without_one_member(retention_seconds=60)
+    for router in cluster.routers:
+        router.start()
+    cluster.advance_time(10)
+
+    stop_gracefully(cluster, cluster.routers[router_index])

@@ -1,11 +1,15 @@
 """With one of three routers lost, no exit that the drain allows strands a stream, and neither does a late crash."""
 
+from itertools import combinations
+
 import pytest
 
 from nobleflow.cluster.interface import ProcessLoad
 from nobleflow.protocol.identifiers import parse_receipt
+from nobleflow.protocol.versions import SUPPORTED_VERSIONS
 from nobleflow.router.runtime.retirement import RetiringMembership
 from tests.simulation.cluster.cluster import SimulatedCluster
+from tests.simulation.stale_members import restart_all_routers
 from tests.support.simulation.router_scenarios import (
     assert_progress,
     assert_resumption,
@@ -33,8 +37,11 @@ def start_stream_after_graceful_stop():
     cluster.add_worker(router=follower, decode_tokens_per_second=10)
     stop_gracefully(cluster, stopped)
     cluster.advance_time(3)
+    cluster.cluster_version.value = 2  # From version 3 on, a new segment does not count on a stopped router.
     client = cluster.open_stream(router=leader, answer_length=900, max_tokens=900)
     cluster.run_until(lambda: client.token_ids)
+    cluster.cluster_version.value = SUPPORTED_VERSIONS.newest
+    assert get_generation(cluster, client) == 0
     client.disconnect()
     return cluster, client, leader, follower
 
@@ -44,12 +51,53 @@ with_absent_router = pytest.mark.parametrize(
 )
 
 
-def test_leader_waits_for_a_slow_restart_of_its_only_follower():
+@pytest.mark.parametrize("obstacle", ["cluster version 2", "ledger outage"])
+def test_leader_that_cannot_seal_waits_for_a_slow_restart_of_its_only_follower(obstacle):
     cluster, client, leader, follower = start_stream_on_two_routers()
+    if obstacle == "ledger outage":
+        cluster.ledger.outage_started_at = cluster.events.now
+    else:
+        cluster.cluster_version.value = 2
     stop_gracefully(cluster, follower)
     cluster.events.schedule(20, follower.start)
     stop_gracefully(cluster, leader)
     leader.start()
+    assert_resumption(cluster, client, leader)
+
+
+@pytest.mark.parametrize("returning_indexes", list(combinations(range(3), 2)), ids=str)
+@pytest.mark.parametrize("third_stop", ["crash", "earlier drain", "simultaneous drain"])
+def test_stream_continues_on_any_two_routers_after_overlapping_graceful_stops(third_stop, returning_indexes):
+    cluster, client, members = start_stream(3)
+    leader, follower, third = members
+    client.disconnect()
+    if third_stop == "simultaneous drain":
+        stop_concurrently(cluster, members)
+    else:
+        third.kill() if third_stop == "crash" else stop_gracefully(cluster, third)
+        cluster.advance_time(3)
+        stop_gracefully(cluster, follower)
+        stop_gracefully(cluster, leader)
+    cluster.advance_time(60)
+    for index in returning_indexes:
+        members[index].start()
+    cluster.advance_time(5)
+
+    assert_resumption(cluster, client, members[returning_indexes[0]])
+
+
+def test_stream_continues_after_a_restart_that_outlasts_the_other_routers_drain():
+    cluster, client, (leader, follower, stopped) = start_stream(3)
+    client.disconnect()
+    stop_gracefully(cluster, stopped)
+    cluster.advance_time(3)
+    stop_gracefully(cluster, follower)
+    cluster.events.schedule(20, follower.start)
+    stop_gracefully(cluster, leader)
+    leader.start()
+    cluster.run_until(lambda: follower.is_running)
+    cluster.advance_time(5)
+
     assert_resumption(cluster, client, leader)
 
 
@@ -161,6 +209,84 @@ def test_new_segment_does_not_count_on_a_router_that_has_long_been_down(is_opene
     follower.kill()
     follower.start()
     assert_progress(cluster, client)
+
+
+@pytest.mark.parametrize("absence_seconds", [3, 40])
+def test_crash_is_safe_once_two_restarted_routers_repair_no_segment(absence_seconds):
+    cluster = SimulatedCluster().start()
+    opener, follower, lost_router = cluster.routers
+    cluster.lose_router(lost_router)
+    cluster.advance_time(absence_seconds)
+    restart_all_routers(cluster)
+    cluster.add_worker(router=opener, decode_tokens_per_second=10)
+    cluster.run_until(cluster.is_ready)
+    cluster.advance_time(5)
+    assert not any(process.core.journal.is_repairing() for process in cluster.list_processes())
+    client = cluster.open_stream(router=opener, answer_length=900, max_tokens=900)
+    cluster.run_until(lambda: client.receipt, step_seconds=0.001)
+    client.disconnect()
+    follower.kill()
+    follower.start()
+    cluster.advance_time(40)
+
+    assert_resumption(cluster, client, opener)
+
+
+@pytest.mark.parametrize("process_count", [1, 2])
+@pytest.mark.parametrize("fault", ["crash", "drain", "failing disk", "cut link"])
+@pytest.mark.parametrize("failed_index", [0, 1], ids=["leader", "follower"])
+def test_stream_continues_with_a_removed_router_if_one_of_two_voters_fails(failed_index, fault, process_count):
+    cluster, client, (*voters, paused) = start_stream(3, process_count)
+    client.disconnect()
+    paused.pause()
+    cluster.advance_time(35)
+    assert get_generation(cluster, client) == 1
+    failed, survivor = voters[failed_index], voters[1 - failed_index]
+    cluster.add_worker(router=survivor, decode_tokens_per_second=10)
+    if fault == "failing disk":
+        for disk in failed.disks:
+            disk.is_failing = True
+        cluster.advance_time(5)
+    elif fault == "cut link":
+        cluster.isolate_router(failed, [survivor])
+    else:
+        cluster.lose_router(failed) if fault == "crash" else stop_gracefully(cluster, failed)
+    paused.resume()
+    cluster.advance_time(10)
+
+    assert_resumption(cluster, client, paused)
+
+
+def start_closed_segment(router_count):
+    def count_copies():
+        journals = [router.processes[0].core.journal for router in cluster.routers if router.is_running]
+        return sum(journal.get_phase(parse_receipt(client.receipt).segment_id) == "closed" for journal in journals)
+
+    cluster, client, members = start_stream(router_count)
+    cluster.run_until(lambda: count_copies() == 3, 200, step_seconds=0.5)
+    return cluster, members, count_copies
+
+
+@pytest.mark.parametrize("router_count", [4, 6])
+@pytest.mark.parametrize("crashed_count", [0, 2])
+def test_closed_segment_keeps_a_copy_after_concurrent_exits_of_its_holders(crashed_count, router_count):
+    cluster, members, count_copies = start_closed_segment(router_count)
+    for router in members[:crashed_count]:
+        cluster.lose_router(router)
+    stop_concurrently(cluster, members[crashed_count:])
+
+    assert count_copies() >= 1
+    cluster.advance_time(15)
+    assert count_copies() >= router_count - 3
+
+
+def test_single_drain_copies_no_closed_segment():
+    cluster, members, count_copies = start_closed_segment(6)
+    start_time = cluster.events.now
+    stop_gracefully(cluster, members[0])
+
+    assert cluster.events.now - start_time < 2.5
+    assert count_copies() == 2
 
 
 def test_extra_process_does_not_keep_a_lost_router_as_a_voter():

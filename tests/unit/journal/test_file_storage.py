@@ -26,6 +26,7 @@ from nobleflow.journal.storage.records import (
 )
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.ledger import SegmentRecord
+from nobleflow.protocol.versions import ClusterVersion
 from tests.support.waiting import wait_until
 
 PAYLOADS = [b"<entry %d>" % index * 300 for index in range(20)]
@@ -52,6 +53,7 @@ class Process:
                 send_message=lambda receiver, message: self.loop.call_soon(self.deliver_message, receiver, message),
                 request_flush=lambda: self.loop.call_soon(self.journal.flush),
                 record_generation=lambda operation, callback: callback(SegmentRecord(operation.generation)),
+                cluster_version=ClusterVersion(),
                 list_alive_peers=list,
             )
         except Exception:

@@ -16,6 +16,7 @@ from nobleflow.journal.rate_limit import RateLimit
 from nobleflow.journal.statistics import CommitDurations
 from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.pauses import RunningClock
+from nobleflow.protocol.versions import ARBITRATION_VERSION, ClusterVersion
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -28,6 +29,7 @@ class Context:
     peers: PeerHealth
     fences: SegmentFences
     record_generation: GenerationRecorder
+    cluster_version: ClusterVersion
     catch_up_limit: RateLimit
     """Of received bytes."""
     catch_up_queue: CatchUpQueue
@@ -41,6 +43,9 @@ class Context:
     get_busy_ratio: Callable[[], float]
     added_ids: dict[SegmentId, tuple[ProcessId, ...]] = field(default_factory=dict)
     """The holders that a segment's id does not name. The catalog stores this."""
+
+    def can_arbitrate(self) -> bool:
+        return self.cluster_version.value >= ARBITRATION_VERSION
 
     def get_election_timeout(self, peer_ids: Iterable[ProcessId] = ()) -> float:
         return self.config.election_timeout_seconds * self.get_timeout_factor(peer_ids)

@@ -29,6 +29,8 @@ class Election:
 
     def __init__(self, replica: "Replica") -> None:
         self.voted_for: ProcessId | None = None
+        self.fenced_peer_ids: set[ProcessId] = set()
+        """By their last replies."""
         self._replica: Replica = weakref.proxy(replica)  # A cycle would keep a closed segment's log.
         self._clock = replica.context.clock
         self._timeout_seconds = replica.context.config.election_timeout_seconds
@@ -111,7 +113,7 @@ class Election:
             self.reset_timer()
         elif is_granted and self._is_ranking():
             self._pre_votes = None
-        status = replica.is_recovering(), replica.context.storage.can_write_log()
+        status = replica.is_recovering(), replica.context.storage.can_write_log(), replica.is_fenced()
         reply = VoteReply(*replica.get_envelope(), request.is_pre_vote, request.boot_id, is_granted, *status)
         replica.send_message(sender, reply)
         # The sender has no leader now, so it may grant a pre-vote that it refused a moment ago.
@@ -122,6 +124,7 @@ class Election:
 
     def receive_reply(self, sender: ProcessId, reply: VoteReply) -> None:
         replica = self._replica
+        (self.fenced_peer_ids.add if reply.is_fenced else self.fenced_peer_ids.discard)(sender)
         votes = self._pre_votes if reply.is_pre_vote else self._votes
         is_current = reply.term == replica.log.term and reply.candidate_boot_id == replica.boot_id
         if votes is None or not is_current or not reply.is_granted:

@@ -47,6 +47,8 @@ class Progress:
     quorum_time: float
     """Of the last reply since it adopted the term, after which it can finish its recovery with this leader alone."""
     boot_id: int = 0
+    recovered_boot_id: int = 0
+    """The last boot that answered while it was not recovering. A later one may have a new disk."""
     entries_sent_time: float = -inf
     counted_index: int = 0
     """The highest index that the follower acknowledged while it was not recovering (restart rule 2)."""
@@ -126,6 +128,16 @@ class Leadership:
             if progress.can_commit and progress.counted_index >= commit_index
         ]
 
+    def holds_resignation(self) -> bool:
+        return any(progress.has_resigned for progress in self._followers.values())
+
+    def list_followers_by_progress(self) -> list[tuple[Member, bool]]:
+        """Return each follower's last recovered boot, or id 0, and whether it has stored every committed entry."""
+        return [
+            (Member(peer_id, progress.recovered_boot_id), progress.counted_index >= self._replica.commit_index)
+            for peer_id, progress in sorted(self._followers.items(), key=lambda item: -item[1].counted_index)
+        ]
+
     def has_cut_link(self) -> bool:
         """Return whether one follower has long reached only the other, which as the leader could serve all three."""
         followers, min_time = self._followers.values(), self._context.clock.now - CUT_LINK_SECONDS
@@ -180,6 +192,7 @@ class Leadership:
                 self._replica.adopt_configuration(pending[1])
             return
         self._replica.commit_index, self._commit_time = commit_index, self._context.clock.now
+        self._replica.last_commit_term = self._log.term
         while self._proposal_times and self._proposal_times[0][0] <= commit_index:
             self._context.commit_durations.record_duration(self._context.clock.now - self._proposal_times.popleft()[1])
         if self._prepared_removal and self._prepared_removal[0] <= commit_index:
@@ -246,7 +259,7 @@ class Leadership:
         self.append_entry(EntryKind.NO_OP)
         progress.catch_up_boot_id, progress.catch_up_index = boot_id, self._log.last_index
         # While a follower cannot vote, no election is won without this member, so no later term has a leader.
-        progress.is_latest_term = any(follower.has_resigned for follower in self._followers.values())
+        progress.is_latest_term = self.holds_resignation()
         progress.has_resigned = False
 
     def reset_catch_up(self, peer_id: ProcessId) -> None:
@@ -336,7 +349,9 @@ class Leadership:
 
     def _append_configuration(self, retained_id: ProcessId, added: Member | None) -> None:
         retained = self._context.member, Member(retained_id, self._followers[retained_id].boot_id)
-        self.proposed_configuration = self._log.configuration.build_successor(self._log.segment_id, retained, added)
+        self.proposed_configuration = self._log.configuration.build_successor(
+            self._log.segment_id, retained, added, can_arbitrate=self._context.can_arbitrate()
+        )
         self.append_entry(EntryKind.CONFIGURATION, encode_configuration(self.proposed_configuration))
 
     def _suspend_service(self) -> None:
@@ -355,6 +370,8 @@ class Leadership:
             progress.is_probing = reply.is_congested
         progress.acknowledged_index = reply.durable_index
         progress.boot_id = reply.boot_id
+        if not reply.is_recovering:
+            progress.recovered_boot_id = reply.boot_id
         if reply.boot_id == progress.catch_up_boot_id and not reply.is_recovering:
             progress.is_latest_term = False
         if reply.has_resigned and not reply.is_recovering:

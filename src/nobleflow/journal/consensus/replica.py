@@ -50,11 +50,14 @@ class Replica:
         self.boot_id = context.member.boot_id
         self._update_peers()
         self.leader_id: ProcessId | None = None
-        self._leader_heard_at = self._vote_requested_at = -inf
+        self._leader_heard_at = -inf
+        self._vote_request_times: dict[ProcessId, float] = {}
         self.leadership: Leadership | None = None
         self.election = Election(self)
         self.election.voted_for = self.process_id  # The segment id names the leader of the first term.
         self.commit_index = self.applied_index = log.evicted_index
+        self.last_commit_term = 0
+        """The last term in which this boot has committed an entry as the leader."""
         self.unrestored_state: list[bytes] | None = None
         """The snapshot of an earlier boot, until the observer needs it."""
         self.close_notice: SegmentClosed | None = None
@@ -96,7 +99,11 @@ class Replica:
         return self._recovery is not None and len(self._recovery.new_disk_ids) + self.log.has_new_disk >= 2
 
     def can_vote(self) -> bool:
-        return self.has_adopted_term() and not (self.has_resigned or self.is_fenced())
+        return self.has_adopted_term() and not (self.has_resigned or self.is_fenced() or self.has_left_generation())
+
+    def has_left_generation(self) -> bool:
+        """Return whether this boot has asked the ledger for the next generation, and takes no more part in this one."""
+        return self.confirmation.has_requested_generation() and not self.is_forced()
 
     def is_fenced(self) -> bool:
         """Return whether a commit could give a stream a second ending. The copy then waits for the first one."""
@@ -104,7 +111,8 @@ class Replica:
 
     def is_stopped(self) -> bool:
         """Return whether no stream depends on this copy, so that neither readiness nor a drain waits for it."""
-        return self.is_fenced() or (self.confirmation.has_refusal_timed_out() and not self.is_forced())
+        is_sealed = self.has_left_generation() and self.confirmation.later_configuration is not None
+        return is_sealed or self.is_fenced() or (self.confirmation.has_refusal_timed_out() and not self.is_forced())
 
     def has_recent_leader(self) -> bool:
         return self.context.clock.now - self._leader_heard_at < MIN_ABSENCE_SECONDS
@@ -117,8 +125,9 @@ class Replica:
         return self._resignation_holder is not None and self._resignation_holder[0] == process_id
 
     def has_recent_pre_vote(self) -> bool:
-        """A member without a leader repeats its request within one election timeout."""
-        return self.context.clock.now - self._vote_requested_at < 2 * self.context.get_election_timeout()
+        """A member without a leader repeats its request within one election timeout. The winner's does not count."""
+        min_time = self.context.clock.now - 2 * self.context.get_election_timeout()
+        return any(time > min_time for key, time in self._vote_request_times.items() if key != self.leader_id)
 
     def can_send_messages(self) -> bool:
         """Messages wait until their term is durable, unless the disk fails. A vote then says that it is not durable."""
@@ -189,6 +198,8 @@ class Replica:
     def receive_message(self, sender: ProcessId, message: ReplicaMessage) -> None:
         if message.term > self.log.term:
             self.raise_term(message.term)
+        if self.has_left_generation():
+            return
         match message:
             case Append():
                 self._receive_append(sender, message)
@@ -196,7 +207,7 @@ class Replica:
                 if self.leadership is not None and message.term == self.log.term:
                     self.leadership.receive_reply(sender, message)
             case VoteRequest():
-                self._vote_requested_at = self.context.clock.now
+                self._vote_request_times[sender] = self.context.clock.now
                 self._withdraw_resignation(sender, message)
                 self.election.receive_request(sender, message)
             case VoteReply():
@@ -249,17 +260,57 @@ class Replica:
     def check_confirmation(self) -> None:
         """Act on the ledger's answer. A former member keeps its copy, which `force-close` may need."""
         context, confirmation, recovery = self.context, self.confirmation, self._recovery
+        if recovery is not None and self.has_resigned and self.log.configuration.sealed_position:
+            return  # The next boot should be the first that asks.
         confirmation.submit_generation(
             context.record_generation, context.config.retention_seconds, is_obsolete=self.is_obsolete
         )
-        if recovery is None or self.close_notice is not None or self.is_forced():
+        if self.close_notice is not None or self.is_forced() or (recovery is None and self.has_resigned):
             return
         if (later := confirmation.later_configuration) and self.process_id in later.member_ids:
             self.adopt_configuration(later)
+        elif confirmation.higher_incarnation and (self.has_left_generation() or not self.has_adopted_term()):
+            index, known = self._get_member_index(), self.log.incarnations
+            self.log.incarnations = (*known[:index], confirmation.higher_incarnation, *known[index + 1 :])
+            self._handle_superseded_boot(self.process_id)
+        elif recovery is None:
+            return
+        elif confirmation.is_first_boot and self._has_sealed_entries():
+            self._admit_first_boot()
         elif confirmation.is_confirmed and not recovery.has_used_confirmation:
             recovery.has_used_confirmation = True
             self._answer_stored_queries(recovery.unconfirmed_queries)
             self.query_terms()
+
+    def request_generation(self, configuration: VoterConfiguration) -> bool:
+        """Leave this generation if the ledger has just answered, and return whether it was asked for the next."""
+        if not self.confirmation.request_generation(configuration):
+            return False
+        self.step_down("generation requested")
+        self._deferred_messages.clear()
+        self._deferred_queries.clear()
+        self.election = Election(self)
+        self.log_event("segment generation requested")
+        return True
+
+    def _has_sealed_entries(self) -> bool:
+        """The third member of a sealed generation needs none, like an added one."""
+        log, position = self.log, self.log.configuration.sealed_position
+        if position is None or log.has_new_disk:
+            return False
+        has_entries = log.has_entry(position[1], position[0]) and log.get_durable_index() >= position[1]
+        return has_entries or self.process_id == log.configuration.member_ids[-1]
+
+    def _admit_first_boot(self) -> None:
+        """This boot has lost nothing of the generation, like a named one."""
+        assert self._recovery is not None
+        queries = self._recovery.unconfirmed_queries
+        self.election.voted_for = self.process_id
+        self.log.write_verification_flag(is_unverified=True)
+        self._finish_recovery(inf)
+        self._answer_stored_queries(queries)
+        if self.leader_id is None:
+            self.election.start_pre_vote()
 
     def is_past_retention(self) -> bool:
         """Return whether this copy cannot close, and every stream of its segment ended `retention_seconds` ago."""
@@ -421,7 +472,9 @@ class Replica:
         self.context.add_holders(self.segment_id, self.log.configuration.added_ids)
 
     def _is_named_boot(self) -> bool:
-        return self.log.configuration.get_named_boot_id(self.process_id, self.log.header_boot_ids) == self.boot_id
+        configuration = self.log.configuration
+        named_boot_id = configuration.get_named_boot_id(self.process_id, self.log.header_boot_ids)
+        return named_boot_id == self.boot_id and configuration.sealed_position is None
 
     def _start_recovery(self) -> None:
         self.log.incarnations = raise_incarnation(self.log.incarnations, self._get_member_index(), self.boot_id)
@@ -429,9 +482,9 @@ class Replica:
         self.confirmation = self._build_confirmation(is_recovering=True)
 
     def _build_confirmation(self, *, is_recovering: bool) -> LedgerConfirmation:
-        return LedgerConfirmation(
-            self.segment_id, self.log.configuration, self.context.clock, is_recovering=is_recovering
-        )
+        index = self._get_member_index()
+        asker = self.segment_id, self.log.configuration, index, self.log.incarnations[index]
+        return LedgerConfirmation(*asker, self.context.clock, is_recovering=is_recovering)
 
     def _has_latest_incarnation(self, message: ReplicaMessage, member_id: ProcessId) -> bool:
         index = self.log.configuration.member_ids.index(member_id)
@@ -487,7 +540,8 @@ class Replica:
             and self._has_latest_incarnation(message, self.process_id)
         ):
             self._recovery.catch_up_index = message.catch_up_index
-            if message.is_latest_term:
+            # The ledger must know every boot that counts in a sealed generation.
+            if message.is_latest_term and (self.confirmation.is_confirmed or not log.configuration.sealed_position):
                 self._recovery.awaited_ids.clear()
                 self.election.voted_for = self.process_id
         if message.entries and log.get_durable_index() < self._matched_index:
@@ -571,6 +625,7 @@ class Replica:
     def _build_term_report(self, query: TermQuery) -> TermReport:
         log, is_recovering, is_confirmed = self.log, self.is_recovering(), self.confirmation.is_confirmed
         report = TermReport(*self.get_envelope(), query.boot_id, log.has_new_disk, is_recovering, is_confirmed)
+        report.has_resigned = self.has_resigned and self.context.can_arbitrate()
         if is_recovering and is_confirmed and log.evicted_index <= query.last_index < log.last_index:
             report.previous_index, report.previous_term = query.last_index, log.get_entry_term(query.last_index)
             if log.get_size_bytes(query.last_index, log.last_index) <= _MAX_REPORTED_BYTES:
@@ -603,6 +658,8 @@ class Replica:
             if not (report.is_confirmed and self.confirmation.is_confirmed):
                 return  # Both disks may be backups of former members.
             self.log.write_verification_flag(is_unverified=True)
+        elif (self.log.configuration.is_arbitrated or report.has_resigned) and not self.confirmation.is_confirmed:
+            return  # An earlier boot may have asked the ledger for the next generation.
         self._extend_log(report)
         recovery.awaited_ids.discard(sender)
         if not recovery.has_adopted_term():

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from nobleflow.journal.interface import Member
+from nobleflow.journal.interface import LogPosition, Member
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, get_segment_members
 
 REPLICA_COUNT = 3
@@ -23,6 +23,13 @@ class VoterConfiguration(msgspec.Struct, array_like=True, frozen=True, gc=False)
     """If this generation adds a member, which is the last: its boot at the time of the proposal."""
     retained_boot_ids: tuple[int, ...] = ()
     """The same for the two members that it keeps, of which the first is the proposer."""
+    is_arbitrated: bool = False
+    """A recovery needs the ledger, because it has decided this generation or may decide the next one."""
+    sealed_position: tuple[int, int] | None = None
+    """If the ledger has decided this generation: a term and an index after which no earlier one has a commit.
+
+    Its boot ids then only identify the members' disks.
+    """
 
     def has_vacancy(self) -> bool:
         return len(self.member_ids) < REPLICA_COUNT
@@ -38,16 +45,26 @@ class VoterConfiguration(msgspec.Struct, array_like=True, frozen=True, gc=False)
         return len(set(self.member_ids).intersection(list_holders(segment_id, self.added_ids))) == len(self.member_ids)
 
     def build_successor(
-        self, segment_id: SegmentId, retained: tuple[Member, Member], added: Member | None
+        self,
+        segment_id: SegmentId,
+        retained: tuple[Member, Member],
+        added: Member | None,
+        *,
+        can_arbitrate: bool = False,
+        sealed_position: LogPosition | None = None,
     ) -> "VoterConfiguration":
+        """With `sealed_position`, `added` may be the present third member."""
         member_ids = tuple(member.process_id for member in (*retained, added) if member)
-        assert set(member_ids) & set(self.member_ids) == set(member_ids[:2]), f"{member_ids=} must keep two of {self}"
+        kept_ids = set(member_ids[: 2 if sealed_position else REPLICA_COUNT]) & set(self.member_ids)
+        assert kept_ids == set(member_ids[:2]), f"{member_ids=} must keep two of {self}"
         return VoterConfiguration(
             self.generation + 1,
             member_ids,
             list_holders(segment_id, self.added_ids + member_ids)[REPLICA_COUNT:],
             added.boot_id if added else None,
             tuple(member.boot_id for member in retained),
+            is_arbitrated=sealed_position is not None or (can_arbitrate and added is None),
+            sealed_position=(sealed_position.last_term, sealed_position.last_index) if sealed_position else None,
         )
 
 

@@ -67,6 +67,13 @@ class ItemEraser:
                 reports[own_id] = erasures
                 self._send_report(self._build_report(segment_id))
 
+    def request_archive_holders(self, segment_id: SegmentId) -> set[ProcessId]:
+        """Return the processes, this one included, that have recently reported a durable archive, and ask again."""
+        report = replace(self._build_report(segment_id), requests_reply=True)
+        self._send_report(report)
+        own_ids = {self._context.member.process_id} if report.has_durable_archive else set()
+        return own_ids | self._archive_holder_ids.get(segment_id, set())
+
     def _build_report(self, segment_id: SegmentId) -> ItemsErased:
         erasures = self._store.writer.durable_erasures.get(segment_id, NO_ERASURES)
         return ItemsErased(segment_id, erasures, self._store.has_durable_archive(segment_id))

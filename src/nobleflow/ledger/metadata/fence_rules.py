@@ -87,7 +87,7 @@ def list_fence_subjects(operation: FencedOperation) -> list[str]:
 
 
 def raise_fence(state: LedgerState, subject: str) -> None:
-    _set_fence(state, subject, state.fences.get(subject, 0) + 1)
+    set_fence(state, subject, state.fences.get(subject, 0) + 1)
 
 
 def apply_unless_fenced(state: LedgerState, operation: FencedOperation, apply: _Apply) -> Result:
@@ -139,13 +139,13 @@ def _apply_debit(state: LedgerState, operation: Refund | WithdrawEarnings, apply
     result = apply(state, operation)
     if isinstance(result, OperationError):
         for refused_subject in {subject} if router_subject in state.fences else {subject, router_subject}:
-            _set_fence(state, refused_subject, current_attempt)
+            set_fence(state, refused_subject, current_attempt)
             if result.code == "not_found":
                 raise_fence(state, refused_subject + _UNKNOWN_WALLET_SUFFIX)
     return result
 
 
-def _set_fence(state: LedgerState, subject: str, next_attempt: int) -> None:
+def set_fence(state: LedgerState, subject: str, next_attempt: int) -> None:
     state.fences[subject] = state.changes.fences[subject] = next_attempt
 
 

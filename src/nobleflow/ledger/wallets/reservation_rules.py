@@ -26,6 +26,7 @@ from nobleflow.ledger.wallets.transfer_rules import add_unpaid_answer
 from nobleflow.protocol.identifiers import encode_receipt, get_segment_time
 from nobleflow.protocol.keys import HOLD_DIVISOR, KeyAccount
 from nobleflow.protocol.ledger import (
+    RELEASED_END_REASON,
     CountResult,
     ExtendReservation,
     ReleaseReceipt,
@@ -282,7 +283,7 @@ def release_receipt(state: LedgerState, operation: ReleaseReceipt) -> CountResul
 
 def _release_reservation(state: LedgerState, record: ReceiptRecord) -> None:
     _close_reservation(state, record, 0, None, 0)
-    record.end_reason = "released"
+    record.end_reason = RELEASED_END_REASON
 
 
 def _close_reservation(

@@ -1,17 +1,18 @@
 """Empties a process in steps that are far enough apart for no stream to wait for two of them in a row."""
 
 from itertools import islice
-from math import ceil
+from math import ceil, inf
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.reachability import Reachability
+from nobleflow.journal.consensus.arbitration import Arbitration
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
-from nobleflow.protocol.identifiers import ProcessId
+from nobleflow.protocol.identifiers import ProcessId, SegmentId
 from nobleflow.protocol.timeouts import MAX_WAIT_STEP_SECONDS
 from nobleflow.scheduling.workers.registry import WorkerRegistry
 from nobleflow.streams.readers.reader import Reader
 from nobleflow.streams.readers.registry import ReaderRegistry
-from nobleflow.streams.segments.redundancy import has_unhealthy_disk
+from nobleflow.streams.segments.redundancy import RedundancyController, has_unhealthy_disk
 from nobleflow.streams.segments.table import SegmentTable
 
 _TRANSFER_AFTER_SECONDS = 0.3
@@ -31,13 +32,17 @@ _FAILURE_DETECTION_SECONDS = 1.5
 _SETTLING_SECONDS = 0.3
 """A follower learns of a member's failure only with its leader's next heartbeat."""
 _PEER_RESTART_SECONDS = 10.0
-"""The longest wait for another router's graceful restart if no member has failed, as in a shutdown of the cluster."""
+"""The longest wait for another router's graceful restart, unless a member has failed and the ledger cannot help."""
+_SEAL_SECONDS = 1.0
+"""In a shutdown of the cluster, the longest wait of a leader for a follower's resignation and for the ledger."""
 
 
 class Drain:
     def __init__(
         self,
         table: SegmentTable,
+        arbitration: Arbitration,
+        redundancy: RedundancyController,
         registry: WorkerRegistry,
         reader_registry: ReaderRegistry,
         reachability: Reachability,
@@ -45,6 +50,8 @@ class Drain:
         now: float,
     ) -> None:
         self._table = table
+        self._arbitration = arbitration
+        self._redundancy = redundancy
         self._registry = registry
         self._reader_registry = reader_registry
         self._reachability = reachability
@@ -55,6 +62,7 @@ class Drain:
         self._is_needed = True
         self._resignation_deferred_until = now
         self._is_resignation_deferred = False
+        self._seal_deadline_seconds = inf
         self._early_readers: set[Reader] = set()
         """Those that were here when the moves began. Later ones are not awaited, because they may never stop coming."""
         self._redirect_times: dict[Reader, float] = {}
@@ -64,20 +72,29 @@ class Drain:
 
     def is_complete(self) -> bool:
         """Readers that cannot resume elsewhere remain. The process relays their streams until they end."""
-        if self._would_exit_strand_segment() or self._awaits_other_restart():
+        if not all(map(self._arbitration.can_seal, self._list_stranded_segments())) or self._awaits_other_restart():
             return False
         if not self._has_remaining_router():
             # All routers stop together, so none can take anything over.
             return self._elapsed_seconds > _FAILURE_DETECTION_SECONDS or not self._table.journal.list_open_segments()
         has_resumable_reader = not self._early_readers.isdisjoint(self._list_resumable_readers())
-        is_needed = self._is_needed or self._table.list_led_segments()
+        is_needed = self._is_needed or self._table.list_led_segments() or self._redundancy.has_last_archive()
         return not (is_needed or self._registry.has_movable_workers() or has_resumable_reader)
 
     def resign(self) -> bool:
         """Resign once the drain is complete. Return whether the leaders have confirmed that."""
-        if is_complete := self.is_complete() and not self._is_resignation_deferred:
-            self._table.journal.resign()
-        return is_complete and not self._table.journal.has_unconfirmed_resignation()
+        if not self.is_complete() or self._is_resignation_deferred:
+            return False
+        awaits_seal = self._seal_generations()
+        self._table.journal.resign(keeps_leadership=awaits_seal)
+        return not (awaits_seal or self._table.journal.has_unconfirmed_resignation())
+
+    def _seal_generations(self) -> bool:
+        """Let any two members continue the segments that this process still leads. Return whether to wait for that."""
+        self._seal_deadline_seconds = min(self._seal_deadline_seconds, self._elapsed_seconds + _SEAL_SECONDS)
+        has_unsealed_segment = bool(self._arbitration.seal_generations())
+        is_awaited = self._elapsed_seconds < self._seal_deadline_seconds or bool(self._list_stranded_segments())
+        return has_unsealed_segment and is_awaited
 
     def advance(self, now: float) -> None:
         for peer in self._reachability.list_remote_peers():
@@ -136,14 +153,14 @@ class Drain:
         """
         return self._can_replace_member() and self._table.journal.has_preceding_follower(self._list_draining_peers())
 
-    def _would_exit_strand_segment(self) -> bool:
-        """With one member absent, the next boot can recover only through a leader that holds the resignation.
+    def _list_stranded_segments(self) -> list[SegmentId]:
+        """Return those that an exit would leave waiting for an absent member, since no leader holds the resignation.
 
         A member that is still recovering and has no leader may be stranded already, so it waits only for a while.
         """
         includes_recovering = self._elapsed_seconds < _PEER_RESTART_SECONDS
         peer_groups = self._table.journal.list_peers_needed_after_restart(includes_recovering=includes_recovering)
-        return any(map(self._requires_resignation, peer_groups))
+        return [segment_id for segment_id, peer_ids in peer_groups.items() if self._requires_resignation(peer_ids)]
 
     def _requires_resignation(self, peer_ids: list[ProcessId]) -> bool:
         """Return False only if all `peer_ids` keep running, or all stop gracefully, as in a shutdown of the cluster."""

@@ -256,6 +256,7 @@ class RouterCore:
             send_message=outbox.send,
             request_flush=self._ticks.request_write,
             record_generation=ledger.record_generation,
+            cluster_version=cluster_version,
             list_alive_peers=lambda origin_ids: [
                 peer.info.process_id for peer in list_nearest_peers(membership.list_peers(), origin_ids)
             ],
@@ -441,6 +442,8 @@ class RouterCore:
         if self._drain is None:
             self._drain = Drain(
                 self._table,
+                self.journal.arbitration,
+                self._redundancy,
                 self._registry,
                 self._reader_registry,
                 self._reachability,

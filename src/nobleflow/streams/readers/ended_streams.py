@@ -6,10 +6,25 @@ from functools import cache, partial
 import msgspec
 
 from nobleflow.protocol.identifiers import ProcessId, StreamKey, parse_receipt
-from nobleflow.protocol.ledger import CountResult, RecordDeletion
-from nobleflow.protocol.streams import StreamSummary
+from nobleflow.protocol.ledger import (
+    RELEASED_END_REASON,
+    CountResult,
+    GetReceipts,
+    ReceiptInfo,
+    ReceiptList,
+    RecordDeletion,
+)
+from nobleflow.protocol.streams import StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.leader.subscriptions import build_update
-from nobleflow.streams.messages import NOT_FOUND_MESSAGE, Query, QueryResult, Refusal, ReleaseReader, Subscribe
+from nobleflow.streams.messages import (
+    NOT_FOUND_MESSAGE,
+    Query,
+    QueryResult,
+    ReaderUpdate,
+    Refusal,
+    ReleaseReader,
+    Subscribe,
+)
 from nobleflow.streams.segments.table import SegmentTable
 from nobleflow.streams.state import StreamState, decode_archived_stream
 from nobleflow.streams.token_log import TokenView
@@ -31,6 +46,8 @@ class EndedStreams:
         """By the archive item that is being read for them."""
         self._deletion_requests: dict[StreamKey, dict[tuple[ProcessId, int], _Request]] = {}
         """By the stream whose deletion the ledger is recording for them."""
+        self._lost_stream_requests: dict[str, dict[tuple[ProcessId, int], _Request]] = {}
+        """By the receipt that is being read from the ledger for them."""
 
     def can_answer(self, receipt: str) -> bool:
         key = parse_receipt(receipt)
@@ -46,12 +63,11 @@ class EndedStreams:
         item_state = journal.get_item_state(*key)
         if is_deletion(request):  # Also for an expired stream, which a cache may outlast.
             self._context.cache_deletions.record_deletion(request.receipt)
-        if item_state == "expired" or (item_state == "deleted" and is_internal_query(request)):
-            retention = "the stream's tokens are past their retention period"
-            send(process_id, Refusal(_get_request_id(request), "expired", retention))
-        elif item_state == "nonexistent":
-            message = "the stream's journal has closed without it"
-            send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
+        is_missing = item_state in ("expired", "nonexistent")
+        if is_missing and journal.is_closed_by_force(key.segment_id) and not is_internal_query(request):
+            self._read_receipt(process_id, request)
+        elif is_missing or (item_state == "deleted" and is_internal_query(request)):
+            self._refuse_missing_stream(process_id, request)
         elif self._is_rejected(key):
             message = "the request of this receipt was withdrawn before its acceptance"
             send(process_id, Refusal(_get_request_id(request), "expired", message, is_nonexistent=True))
@@ -75,6 +91,36 @@ class EndedStreams:
             self._send_answer(process_id, request, copy)
         else:
             self._read_item(key, process_id, request)
+
+    def _refuse_missing_stream(self, process_id: ProcessId, request: _Request) -> None:
+        is_nonexistent = self._table.journal.get_item_state(*parse_receipt(request.receipt)) == "nonexistent"
+        message = "the stream's journal has closed without it"
+        message = message if is_nonexistent else "the stream's tokens are past their retention period"
+        refusal = Refusal(_get_request_id(request), "expired", message, is_nonexistent=is_nonexistent)
+        self._context.outbox.send(process_id, refusal)
+
+    def _read_receipt(self, process_id: ProcessId, request: _Request) -> None:
+        """After `force-close`, the ledger has the only record of a stream that no remaining copy had."""
+        receipt = request.receipt
+        if receipt not in self._lost_stream_requests:
+            self._context.ledger.read_receipts(GetReceipts([receipt]), partial(self._receive_receipt, receipt))
+        self._lost_stream_requests.setdefault(receipt, {})[process_id, _get_request_id(request)] = request
+
+    def _receive_receipt(self, receipt: str, result: ReceiptList) -> None:
+        [record], send = result.receipts, self._context.outbox.send
+        for (process_id, _), request in self._lost_stream_requests.pop(receipt).items():
+            if record is None or record.end_reason != RELEASED_END_REASON:
+                self._refuse_missing_stream(process_id, request)
+            elif request.wallet_id not in (None, record.wallet_id):
+                send(process_id, build_not_found(request))
+            elif is_deletion(request):
+                self._record_deletion(parse_receipt(receipt), process_id, request)
+            elif isinstance(request, Subscribe):
+                summary = _build_lost_summary(record)
+                info = summary.info if request.needs_info else None
+                send(process_id, ReaderUpdate(request.reader_id, info, None, 0, summary.end))
+            else:
+                send(process_id, QueryResult(request.request_id, _build_lost_summary(record), is_provisional=False))
 
     def _is_rejected(self, key: StreamKey) -> bool:
         segment = self._table.segments.get(key.segment_id)
@@ -145,6 +191,22 @@ class EndedStreams:
         """A local lease never times out. Any other asker repeats its request to all members."""
         if isinstance(request, Subscribe) and process_id == self._context.outbox.local_id:
             self._context.outbox.send(process_id, ReleaseReader(request.reader_id))
+
+
+def _build_lost_summary(record: ReceiptInfo) -> StreamSummary:
+    """The ledger stores no other field of the request."""
+    max_tokens = (record.reserved - record.prompt_credits) // max(record.output_credits_per_token, 1)
+    info = StreamInfo(
+        record.receipt,
+        record.wallet_id,
+        record.model or "",
+        record.created_at,
+        max_tokens,
+        is_background=False,
+        stop=(),
+        attributes=b"",
+    )
+    return StreamSummary(info, [], 0, StreamEnd("journal_lost", 0, record.prompt_token_count), is_settled=True)
 
 
 def is_deletion(request: _Request) -> bool:

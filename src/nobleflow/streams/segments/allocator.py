@@ -7,6 +7,7 @@ from typing import NamedTuple
 from nobleflow.cluster.interface import MembershipView, Peer, ProcessInfo
 from nobleflow.journal.interface import Member
 from nobleflow.protocol.identifiers import MAX_STREAMS_PER_SEGMENT, ProcessId, build_receipt
+from nobleflow.protocol.versions import ARBITRATION_VERSION
 from nobleflow.streams.config import MAX_SEGMENT_DURATION_SECONDS
 from nobleflow.streams.records import Intent
 from nobleflow.streams.segments.followers import select_followers
@@ -79,7 +80,9 @@ class SegmentAllocator:
         assert followers is not None, "a segment needs a quorum"
         unix_time = self._table.context.ledger.get_receipt_time()
         third = self._membership.get_peer(followers[1].process_id)
-        has_vacancy = third is None or third.is_retired or has_been_absent(third, now, VACATE_AFTER_SECONDS)
+        # With the ledger's arbitration, either of two voters can add the third when it returns.
+        min_seconds = 0 if self._table.context.cluster_version.value >= ARBITRATION_VERSION else VACATE_AFTER_SECONDS
+        has_vacancy = third is None or third.is_retired or has_been_absent(third, now, min_seconds)
         segment = self._table.get_segment(
             self._table.journal.open_segment(followers, unix_time, has_vacancy=has_vacancy)
         )

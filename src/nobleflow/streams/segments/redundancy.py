@@ -9,7 +9,7 @@ from nobleflow.cluster.topology import list_nearest_peers
 from nobleflow.journal.consensus.voter_configuration import REPLICA_COUNT
 from nobleflow.journal.interface import Member
 from nobleflow.journal.journal import Journal
-from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers
+from nobleflow.protocol.identifiers import ProcessId, SegmentId, count_routers, is_same_router
 from nobleflow.streams.segments.followers import select_replacement
 
 REVIEW_INTERVAL_SECONDS = 0.25
@@ -17,6 +17,8 @@ REPLACE_AFTER_SECONDS = 5.0
 """Longer than a routine restart."""
 VACATE_AFTER_SECONDS = 30.0
 """Without a replacement. A removed member cannot help until it is added again, so a short partition removes none."""
+ARBITRATE_AFTER_SECONDS = 1.0
+"""How long one of two voters is without a leader before it adds a member alone. An election takes less."""
 CANDIDATE_AFTER_SECONDS = 2.0
 """The processes of a router start together, and the one that still has the segment's log should be added."""
 
@@ -46,6 +48,11 @@ class RedundancyController:
         self._health_changed_at = 0.0
         self._redundant_ids: set[SegmentId] = set()
         """The closed segments that need no review until a peer's health changes."""
+        self._confirmed_holders: dict[SegmentId, set[ProcessId]] = {}
+        self._unconfirmed_ids: set[SegmentId] = set()
+        """During a drain: who has reported each closed segment's archive, and those that no staying router has."""
+        self._stall_times: dict[SegmentId, float] = {}
+        """Since when each segment of two voters has waited for the other one."""
 
     def check_segments(self, now: float, running_time: float, *, is_draining: bool) -> None:
         if now - self._reviewed_at < REVIEW_INTERVAL_SECONDS:
@@ -54,15 +61,24 @@ class RedundancyController:
         self._waited_seconds += max(running_time - self._running_time, 0) / self._membership.congestion.timeout_factor
         self._running_time = running_time
         self._update_health()
+        stall_times, self._stall_times = self._stall_times, {}
         for segment_id in self._journal.list_open_segments():
             if retained_ids := self._journal.list_retainable_voters(segment_id):
                 self._check_open_segment(segment_id, retained_ids, is_draining)
+            elif (other_id := self._journal.arbitration.find_other_voter(segment_id)) is not None:
+                self._check_two_voters(segment_id, other_id, stall_times.get(segment_id, self._waited_seconds))
         if previous_seconds <= self._health_changed_at + REPLACE_AFTER_SECONDS:
             self._redundant_ids.clear()
         closed_ids = set(self._journal.list_closed_segments())
+        if is_draining:
+            self._hand_over_archives(closed_ids)
         self._redundant_ids &= closed_ids
         for segment_id in sorted(closed_ids - self._redundant_ids):
             self._check_closed_segment(segment_id)
+
+    def has_last_archive(self) -> bool:
+        """Return whether a draining process must stay until another router has fetched one of its closed segments."""
+        return bool(self._unconfirmed_ids)
 
     def _update_health(self) -> None:
         peers, failing_ids = self._membership.list_peers(), set(self._journal.list_failing_peers())
@@ -110,6 +126,17 @@ class RedundancyController:
         vacate_after_seconds = (VACATE_AFTER_SECONDS, inf, 0)[leaving_count]
         if added or (removed_id is not None and self._can_remove(removed_id, retained_voter, vacate_after_seconds)):
             self._change_members(segment_id, retained_voter.info.process_id, added)
+
+    def _check_two_voters(self, segment_id: SegmentId, other_id: ProcessId, stalled_at: float) -> None:
+        has_leader = self._journal.get_leader(segment_id) is not None or self._journal.can_commit(segment_id)
+        if has_leader and not self._has_failed(other_id, REPLACE_AFTER_SECONDS):
+            return
+        self._stall_times[segment_id] = stalled_at
+        if self._waited_seconds - stalled_at < ARBITRATE_AFTER_SECONDS:
+            return
+        added = self._select_holder(segment_id, self._list_holder_infos([other_id]), self._info.process_id)
+        if added and not is_same_router(added.process_id, other_id):
+            self._journal.arbitration.add_member(segment_id, Member(added.process_id, added.boot_id))
 
     def _can_remove(self, process_id: ProcessId, retained_voter: Peer, min_seconds: float) -> bool:
         """The gossip's heartbeat time also covers an absence that began before this boot."""
@@ -166,6 +193,25 @@ class RedundancyController:
         is_useful = added is not None and (lacks_router or all(added.zone != info.zone for info in holders))
         if added and is_useful and self._journal.get_phase(segment_id) == "closed":
             self._journal.add_holder(segment_id, added.process_id)
+
+    def _hand_over_archives(self, closed_ids: set[SegmentId]) -> None:
+        """Ask the holders that stay whether they have each closed segment, and add one if none can store it."""
+        peers = [peer for peer in self._membership.list_peers() if peer.is_alive and not peer.load.is_draining]
+        staying_ids = {peer.info.process_id for peer in peers}
+        healthy_ids = {peer.info.process_id for peer in peers if peer.load.accepts_segments}
+        self._confirmed_holders = {key: self._confirmed_holders.get(key, set()) & staying_ids for key in closed_ids}
+        self._unconfirmed_ids = set()
+        for segment_id in sorted(key for key, holder_ids in self._confirmed_holders.items() if not holder_ids):
+            confirmed_ids = self._journal.request_archive_holders(segment_id)
+            self._confirmed_holders[segment_id] = confirmed_ids & staying_ids
+            if self._confirmed_holders[segment_id] or self._info.process_id not in confirmed_ids:
+                continue
+            holder_ids = self._journal.list_holders(segment_id)
+            if not healthy_ids.isdisjoint(holder_ids):
+                self._unconfirmed_ids.add(segment_id)
+            elif added := self._select_holder(segment_id, [self._info], holder_ids[0]):
+                self._unconfirmed_ids.add(segment_id)
+                self._journal.add_holder(segment_id, added.process_id)
 
     def _list_holder_infos(self, process_ids: Sequence[ProcessId]) -> list[ProcessInfo]:
         return [self._info, *(peer.info for peer in map(self._membership.get_peer, process_ids) if peer)]
