@@ -96,6 +96,45 @@ def test_stream_of_a_silent_client_lends_its_slot(monkeypatch):
     assert client.end == ("stop", 5)
 
 
+def start_stream_on_only_slot():
+    cluster = SimulatedCluster().start()
+    cluster.add_worker(slot_count=1)
+    cluster.advance_time(1.5)
+    client = cluster.open_stream(router=cluster.routers[0], answer_length=600, max_tokens=1000)
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    cluster.advance_time(4)
+    return cluster, client
+
+
+def test_returning_reader_keeps_its_slot_while_it_is_being_verified(monkeypatch):
+    cluster, client = start_stream_on_only_slot()
+    client.connect(cluster.routers[0])
+    with monkeypatch.context() as patch:
+        simulate_zero_window(patch, cluster, client)
+        cluster.advance_time(0.3)
+        new_client = cluster.open_stream(router=cluster.routers[0], answer_length=600, max_tokens=1000)
+        cluster.advance_time(1.5)
+    token_count = len(client.token_ids)
+    cluster.advance_time(2)
+
+    assert len(client.token_ids) > token_count and new_client.error.code == "overloaded"
+
+
+def test_reader_that_keeps_returning_unverified_holds_its_slot_only_once(monkeypatch):
+    cluster, client = start_stream_on_only_slot()
+    for _ in range(3):
+        client.disconnect()
+        cluster.advance_time(0.5)
+        client.connect(cluster.routers[0])
+        simulate_zero_window(monkeypatch, cluster, client)
+        cluster.advance_time(0.3)
+    new_client = cluster.open_stream(router=cluster.routers[0], answer_length=5)
+    cluster.advance_time(1.5)
+
+    assert new_client.end == ("stop", 5)
+
+
 def test_billing_pauses_while_a_client_with_a_full_window_is_silent(monkeypatch):
     cluster, client = start_stream()
 

@@ -305,3 +305,37 @@ def test_worker_cannot_end_the_wait_for_another_worker():
     cluster.run_until(lambda: client.end)
 
     assert cluster.get_assigned_worker(client) is worker
+
+
+@pytest.mark.usefixtures("disable_rebalancing")
+def test_handoff_gets_an_idle_worker_behind_a_cut_link_while_the_third_router_drains():
+    cluster = SimulatedCluster(process_count=3).start()
+    leader, far_router, third_router = cluster.routers
+    lost_worker = cluster.add_worker(router=leader, decode_tokens_per_second=10)
+    client = start_stream(cluster, 300)
+    cluster.add_worker(router=far_router)
+    cluster.advance_time(2)
+    for process in third_router.processes:
+        process.core.start_drain()
+    cluster.isolate_router(far_router, [leader])
+    cluster.advance_time(5)
+    lost_worker.drop()
+    cluster.run_until(lambda: client.end, timeout_seconds=60)
+
+    assert client.end == ("stop", 300)
+
+
+def test_idle_worker_crosses_a_one_way_partition_although_the_other_side_looks_alive():
+    cluster = SimulatedCluster(router_count=5).start()
+    lost_worker = cluster.add_worker(router=cluster.routers[0], decode_tokens_per_second=10)
+    client = start_stream(cluster, 400)
+    side = list_member_routers(cluster, client)
+    others = [router for router in cluster.routers if router not in side]
+    cluster.network.blocked_links += [(first.router_id, second.router_id) for first in others for second in side]
+    cluster.advance_time(5)
+    cluster.add_worker(router=others[0])
+    cluster.advance_time(10)
+    lost_worker.drop()
+    cluster.run_until(lambda: client.end, timeout_seconds=60)
+
+    assert client.end == ("stop", 400)

@@ -286,6 +286,7 @@ EXPECTED_SLOT_CHANGES = {
 @pytest.mark.parametrize(("name", "event"), list(product(SlotState.__members__, SLOT_EVENTS)))
 def test_slot_transition(name, event):
     stream = Stream()
+    stream.update_presence(UNVERIFIED)
     for earlier_event in SLOT_PATHS[name]:
         SLOT_EVENTS[earlier_event](stream)
     assert stream.caller.slot_state.name == name
@@ -308,6 +309,23 @@ def test_slot_is_held_only_while_a_payer_may_be_about_to_appear(cause):
     record_counts = [len(stream.update_presence(presence, delay)) for delay in (0, REATTACHMENT_SECONDS - 0.5, 0.5)]
 
     assert record_counts == ([1, 0, 0] if cause == "left" else [0, 0, 1])
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_first_returning_reader_holds_the_slot_for_its_verification(has_new_leader):
+    stream = Stream()
+    stream.update_presence(VERIFIED, 60)
+    if has_new_leader:
+        stream.change_leader()
+    stream.update_presence(ABSENT)
+    steps = [(UNVERIFIED, 2.5), (UNVERIFIED, 2.5), (UNVERIFIED, 0.5), (ABSENT, 0), (UNVERIFIED, 0)]
+
+    names = []
+    for presence, delay_seconds in steps:
+        stream.update_presence(presence, delay_seconds)
+        names.append(stream.caller.slot_state.name)
+
+    assert names == ["HELD"] * 2 + ["PREEMPTIBLE"] * 3
 
 
 @pytest.mark.parametrize(("presence", "expected_name"), [(UNVERIFIED, "BILLED"), (ABSENT, "PREEMPTIBLE")])

@@ -61,6 +61,7 @@ class Caller:
     __slots__ = (
         "_closed_at",
         "_convert_to_unix_time",
+        "_has_unbilled_return",
         "_inherited_unread_seconds",
         "_reattachment_deadline",
         "_recorded_at",
@@ -102,6 +103,7 @@ class Caller:
         self._recorded_unread_seconds = self._inherited_unread_seconds
         """By how much an UNREAD since the last RESUME would shorten the resume window at a later leader."""
         self._uncommitted_return_count = 0
+        self._has_unbilled_return = False
         self._reattachment_deadline = now + REATTACHMENT_SECONDS if state.info else now
         """Until then, the readers of an inherited stream are still reconnecting."""
 
@@ -157,7 +159,7 @@ class Caller:
     def _apply_slot_event(self, event: SlotEvent, now: float) -> bool:
         """Return whether the transition needs an UNREAD."""
         if self.slot_state is SlotState.BILLED:
-            self._unbilled_since = now
+            self._unbilled_since, self._has_unbilled_return = now, False
         self.slot_state, record_type = SLOT_TRANSITIONS[self.slot_state].get(event, (self.slot_state, None))
         return record_type is Unread
 
@@ -217,6 +219,8 @@ class Caller:
         if presence is not self.presence:
             if is_absent or self.presence is ReaderPresence.ABSENT:
                 self._unread_since, self._inherited_unread_seconds = now, 0.0
+            if self.presence is ReaderPresence.ABSENT:
+                self._hold_slot_for_return(now)
             self.presence = presence
         # Before the first ASSIGN there is no token to bill, and a pause would release the admission's slot.
         if (has_payer and not is_billing_suspended) or not (is_absent or self._state.assignments):
@@ -235,6 +239,12 @@ class Caller:
             self._uncommitted_return_count += 1
             records.append(Resume(self._state.opening.stream_index))
         return records
+
+    def _hold_slot_for_return(self, now: float) -> None:
+        """The first reader that returns gets the time for its verification. Later ones could hold the slot for ever."""
+        if not self._has_unbilled_return and self.slot_state in (SlotState.HELD, SlotState.PREEMPTIBLE):
+            self._unbilled_since, self._has_unbilled_return = now, True
+            self._apply_slot_event(SlotEvent.PREEMPTION_ENDED, now)
 
     def _update_unbilled_slot(self, now: float) -> bool:
         """A reader whose client acknowledges nothing is not billed, so it holds the slot only for its verification."""
