@@ -1,6 +1,6 @@
 # core-1: completed answers do not halve a worker's next quarantine
 
-Status: open
+Status: fixed
 
 Found by an independent test of release 0.6.0 (run by a model).
 
@@ -23,17 +23,14 @@ routers or processes, the leader is usually another process.
 `record_completed_job`). `HistoryTable.record_quarantine` then merges with `max`, which also undoes the registry's
 decrements.
 
-## Proposed fix
+## Fix
 
-Let the worker's registry compute the period, so that the leader sends only the evidence. Merge by `quarantine_count`:
-the newer message replaces `doubling_count`. No fix has been tried.
-
-By reading, other history also stays in one process: `is_on_probation` returns when a worker moves, and
-`suspecting_wallet_id` needs both wallets' streams at one leader. `_receive_announcement` ignores a quarantine from a
-restarted leader, whose count is lower.
+The registry announces each reduction to all processes. That also ends the probation everywhere. If the announcement is lost, the next quarantine is as long as before.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_return_and_quarantine_issues.py`:
-`test_core_1_completed_answers_halve_the_next_quarantine_at_another_process`. It passes if the worker is connected to
-the leader.
+`test_completed_answers_halve_the_next_quarantine_at_another_process`.
+
+## Cost
+
+At most one more announcement for each quarantine.

@@ -1,6 +1,6 @@
 # core-4: a returning reader is interrupted beside a busy worker if its own fell silent
 
-Status: open
+Status: fixed
 
 Found by an independent test of release 0.6.0 (run by a model).
 
@@ -21,13 +21,17 @@ answer. It does if the worker closes its connection instead, and by reading also
 report that arrives while the stream is unread. A `silent` job is reclassified at the return, so `_is_slot_lent` is
 false, and the search is timed.
 
-## Proposed fix
+## Fix
 
-In `set_needs_tokens`, remember that the primary was `silent` or `overdue` while `has_lent_slot`, and treat its later
-loss as a preemption unless it has written a token since. No fix has been tried.
+The leader remembers that the worker was late when the reader returned. If it has not recovered when the search expires, and another worker that may serve the stream is busy, the job is stopped
+and counts as preempted. The stream then waits like any other that has lent its slot.
+
+A first attempt tested only whether the stream had had no token since its reader left. It failed, because the router still held tokens from before the silence, and delivered them at the return.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_return_and_quarantine_issues.py`:
-`test_core_4_returning_reader_waits_for_a_busy_worker_after_its_own_fell_silent`. It passes if the worker closes its
-connection.
+`test_returning_reader_waits_for_a_busy_worker_after_its_own_fell_silent`, also for a worker whose model hangs. `test_returning_reader_is_interrupted_if_its_hung_worker_is_the_only_one` shows that the wait is not endless.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # interruptions-1: one cut link hides idle workers from a handoff
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the fixes to routers and clients (a model).
 
@@ -11,8 +11,8 @@ three processes, while the router that reached both others drained.
 **Cause.** Gossip passes through other routers, so that router stays alive and keeps its idle workers. Reads are forwarded around a cut
 link, but requests for slots are not.
 
-**Fix.** None was tried. It needs a transfer of the leadership, or forwarding for all of a job's messages.
+**Fix.** A search announces its demand, with the routers that do not answer it. Such a router confirms the cut link with a probe, and moves a worker with a free slot to a router that the search reaches. [Design and measurements](../workers-across-partitions.md).
 
-**Test.** `test_interruptions_1_handoff_reaches_an_idle_worker_behind_a_cut_link`, expected to fail.
+**Test.** `test_handoff_reaches_an_idle_worker_behind_a_cut_link` and two variants in `tests/simulation/scheduling/test_workers_across_partitions.py`. The first expected the end `length` for an answer that ends as `stop`, which is corrected.
 
-**Cost.** None.
+**Cost.** The handoff took 1.9 s on real processes. A busy worker stays if no third router accepts workers.

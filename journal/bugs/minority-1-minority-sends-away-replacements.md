@@ -1,6 +1,6 @@
 # minority-1: a minority sent away the idle workers that its own streams needed
 
-Status: open
+Status: fixed from cluster version 3 on, for workers of 0.7.0
 
 **Found by** an independent tester of the fixes to partitions and retries (a model).
 
@@ -16,11 +16,11 @@ else was tried.
 
 **Cost.** Until then, the majority lacks those workers. Neither side can know which will need them.
 
-**What remains.** A handoff on the majority's side ends as `no_replacement` although the minority has an idle worker.
-The minority also passes `/readyz` while it refuses every new request, because it cannot tell the partition from an
-outage of the ledger, in which readers must still be routed. An independent reviewer of the tests (a model) showed the
-first in the simulator, and the second on real processes. No further fix was tried.
+**What remained.** A handoff on the majority's side ended as `no_replacement` although the minority had an idle worker, and the minority passed `/readyz`. An independent reviewer of the tests (a model) showed both.
 
-Expected to fail, in `tests/known_issues/test_partition_issues.py`:
-`test_minority_1_stream_of_the_majority_gets_an_idle_worker_of_the_minority` and
-`test_minority_1_minority_without_the_ledger_is_not_ready`.
+**Second fix.** Idle workers ask the other side whether it needs them. [Design and measurements](../workers-across-partitions.md). Routers that reach neither the ledger nor most routers fail `/readyz`.
+HAProxy sends a receipt that has got a 503 to all live routers, so the minority's streams can still be resumed.
+
+**Tests.** `tests/simulation/scheduling/test_workers_across_partitions.py`, `tests/integration/test_partitioned_workers.py`, and `test_haproxy_sends_a_refused_resume_to_routers_that_are_not_ready`.
+
+**Cost.** A resume through HAProxy needs several attempts to reach the minority. If half of the routers and the ledger are down, the others are not ready.

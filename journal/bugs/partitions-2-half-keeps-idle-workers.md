@@ -1,6 +1,6 @@
 # partitions-2: half of the routers keep their idle workers without the ledger
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester of the router's core (a model).
 
@@ -9,11 +9,8 @@ ended as `no_replacement` beside their idle worker, in 2 of 2 runs. So did one w
 
 **Cause.** The fix of [minority-1](minority-1-minority-sends-away-replacements.md) moves workers only from fewer than half of the routers, and counts unread streams.
 
-**Fix.** None was built. Counting a half as a minority was the rule before minority-1, under which two halves without the
-ledger exchanged their workers. A tie-break by router id helps only if the ledger is on the winning side. An unread stream
-can be resumed, and then needs those workers.
+**Fix.** Half of the routers count as a minority. Two halves without the ledger or a stream then exchange their idle workers, which harms no stream. With open streams, the workers ask the other side. [Design and measurements](../workers-across-partitions.md).
 
-**Test.** `test_partitions_2_idle_worker_leaves_half_of_the_routers_without_the_ledger`, expected to fail. minority-1's
-expected failure covers the open stream.
+**Test.** `test_idle_worker_leaves_half_of_the_routers_without_the_ledger` and `test_handoff_gets_an_idle_worker_from_the_other_side`.
 
-**Cost.** None.
+**Cost.** That exchange.

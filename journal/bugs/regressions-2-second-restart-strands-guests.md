@@ -1,6 +1,6 @@
 # regressions-2: a second restart of a model's router left its busy workers' slots unusable for two minutes
 
-Status: open
+Status: fixed from cluster version 3 on, for workers of 0.7.0
 
 **Found by** an independent tester of the fixes to drains, permits and retries (a model).
 
@@ -24,7 +24,7 @@ move now fails, and its assertion is unchanged.
 **Further tests.** An independent reviewer of the tests (a model) added `tests/unit/scheduling/test_guests.py`. Removing
 either call of `_reaches_all_leaders` fails one of its two tests.
 
-**What remains.** After a lost announcement, the worker's free slots are unusable for up to two minutes, which breaks
-the promise that a correct worker's free slot is used. It was shown only in the simulator, by dropping the message. No
-further fix was tried. Expected to fail, in `tests/known_issues/test_partition_issues.py`:
-`test_regressions_2_guest_offers_its_slots_although_the_announcement_of_its_last_move_was_lost`.
+**What remained.** After a lost announcement, the worker's free slots were unusable for up to two minutes. It was shown only in the simulator, by dropping the message.
+
+**Second fix.** During the delay the worker asks a target every 2.5 s, and moves once the leaders of all its jobs answer there. [Design and measurements](../workers-across-partitions.md).
+`test_guest_offers_its_slots_although_the_announcement_of_its_last_move_was_lost` shows it.
