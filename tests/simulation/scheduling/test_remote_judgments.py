@@ -68,3 +68,22 @@ def test_returning_reader_is_interrupted_if_its_hung_worker_is_the_only_one():
     cluster.run_until(lambda: client.is_finished, 15)
 
     assert client.end.reason == "no_replacement"
+
+
+def test_search_starts_again_if_its_slot_is_taken_while_the_acceptance_is_in_flight():
+    cluster = SimulatedCluster().start()
+    lost_worker = cluster.add_worker()
+    client = start_stream(cluster, answer_length=400)
+    lost_worker.drop()
+    cluster.advance_time(6)
+    worker = cluster.add_worker(round_trip_seconds=0.2)
+    cluster.run_until(lambda: worker.agent.jobs, step_seconds=0.01)
+    session = worker.link.process.core.get_worker_sessions()[worker.worker_id]
+    job = session.worker.jobs[client.receipt]
+    assert worker.agent.jobs[client.receipt].is_accepted and not job.is_accepted
+    session.preempt_job(job, worker.link.process.machine.monotonic())
+    session.suspend_offers(inf)
+    accepted_at = cluster.events.now
+    cluster.run_until(lambda: client.end)
+
+    assert client.end.reason == "no_replacement" and 10 <= client.ended_at - accepted_at < 11

@@ -311,6 +311,8 @@ class Handoff:
 
     def _apply_candidate_report(self, job: JobProxy, registry_id: ProcessId, report: JobReport, now: float) -> None:
         job.apply_report(registry_id, report, now)
+        if report.refusal == "preempted" and job.is_prepared and job is not self.standby.job:
+            self._search_seconds, self._counted_at = 0.0, None  # Its worker's acceptance may have been in flight.
         if registry_id != self._context.outbox.local_id:
             job.renew_lease()
             if report.is_accepted and report.decodes != job.decodes:
