@@ -1,6 +1,6 @@
 # review-2: `previous_response_id` bypasses the time budget for large bodies, and can overflow a peer link
 
-Status: open
+Status: fixed
 
 Found by an independent review of the design of release 0.6.0 (by a model). It was confirmed offline, and not on a real
 cluster.
@@ -20,12 +20,15 @@ wallet. `QueryTable._ask_members` asks all three members every 0.15 s, and each 
 `streams/readers/ended_streams.py`). The limits count a request's bytes, not the work that it causes, and `Outbox.send`
 has no limit of bytes.
 
-## Proposed fix
+## Fix
 
-Ask one member at a time for the prompt, share one query among concurrent follow-ups, and charge the expansion to the
-time budget. No fix has been tried.
+A query for a prompt asks one member at a time. A member sends prompts of over 16 KiB to each process at 8 MiB/s, after a burst of as many bytes, and otherwise leaves the query to the next member.
+The prompt is decoded within the time budget of large bodies, in which wallets take turns. Concurrent follow-ups do not share a query, because those bounds make it unnecessary.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_scale_issues.py`: `test_review_2_query_moves_one_copy_of_a_stored_prompt`.
-It passes if the query does not ask for the prompt. It shows only the copies.
+`tests/simulation/streams/test_stored_prompts.py`, and `test_long_stored_prompt_is_decoded_within_the_budget_of_large_bodies` in `tests/unit/api/test_openai_conversations.py`.
+
+## Cost
+
+A follow-up waits 0.15 s for each member that is down and is asked first. One that exceeds all members' rates for 1.3 s gets 503.

@@ -5,10 +5,16 @@ import asyncio
 import msgspec
 import pytest
 
-from nobleflow.api.body_limiter import MAX_FETCHES_PER_WALLET, MAX_LARGEST_BODIES
+from nobleflow.api.body_limiter import (
+    LATER_WORK_SECONDS_PER_BYTE,
+    MAX_FETCHES_PER_WALLET,
+    MAX_LARGEST_BODIES,
+    SMALL_BODY_BYTES,
+)
 from nobleflow.api.openai import conversations
 from nobleflow.api.openai.conversations import MAX_ITEM_REFERENCES
 from nobleflow.protocol.generation import GenerationRequest
+from nobleflow.streams.time_budget import TimeBudget
 from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, OTHER_API_KEY, Api, serve_api
 
@@ -112,6 +118,16 @@ async def test_cut_response_has_incomplete_details(api: Api, reason: str) -> Non
     api.stream_service.set_answer("A", end_reason=reason)
     response = await create_response(api, input="1")
     assert (response["status"], response["incomplete_details"]) == ("cancelled", {"reason": "steered"})
+
+
+async def test_long_stored_prompt_is_decoded_within_the_budget_of_large_bodies(api: Api, monkeypatch) -> None:
+    charges = []
+    api.stream_service.set_answer("A")
+    response_id = (await create_response(api, input="1" * 2 * SMALL_BODY_BYTES))["id"]
+    monkeypatch.setattr(TimeBudget, "charge_work", lambda _, work_seconds, now: charges.append(work_seconds))
+
+    assert (await create_response(api, input="2", previous_response_id=response_id))["http_status"] == 200
+    assert sum(charges) > 2 * SMALL_BODY_BYTES * LATER_WORK_SECONDS_PER_BYTE
 
 
 async def test_waiting_follow_ups_refuse_no_request_and_fetch_few_prompts_at_once(api: Api, monkeypatch) -> None:

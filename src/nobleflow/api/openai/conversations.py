@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import re
+from functools import partial
 
 import msgspec
 
@@ -45,7 +46,7 @@ def list_references(body: ResponseBody) -> list[tuple[int, str | None]]:
 
 async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -> list[ChatMessage]:
     """What a reference stands for counts toward the limits on bodies, as if the client had sent it."""
-    context = request.context
+    context, limiter = request.context, request.context.body_limiter
     items = _list_items(body)
     if (reference_count := sum(item.is_reference for item in items)) > MAX_ITEM_REFERENCES:
         raise RequestError("too_large", f"{reference_count=} exceeds {MAX_ITEM_REFERENCES}", "input")
@@ -53,26 +54,31 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
     remaining_bytes = context.max_request_bytes - request.body_bytes
     reservations = contextlib.ExitStack()
 
-    def add_referenced_messages(*referenced_messages: ChatMessage) -> None:
+    def add_referenced_messages(referenced_messages: list[ChatMessage], byte_count: int) -> None:
         nonlocal remaining_bytes
-        byte_count = sum(len(message.content.encode()) for message in referenced_messages)
-        byte_count += GenerationRequest(list(referenced_messages)).count_tool_bytes()
         remaining_bytes -= byte_count
         if remaining_bytes < 0:
             message = f"the body and what it refers to exceed max_request_bytes={context.max_request_bytes}"
             raise RequestError("too_large", message, "input")
-        reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, byte_count))
+        reservations.enter_context(limiter.reserve_bytes(wallet_id, byte_count))
         messages.extend(referenced_messages)
+
+    def add_referenced_message(message: ChatMessage) -> None:
+        add_referenced_messages([message], _count_bytes([message]))
 
     with reservations:
         if body.previous_response_id or reference_count:
-            reservations.enter_context(context.body_limiter.reserve_bytes(wallet_id, request.body_bytes))
+            reservations.enter_context(limiter.reserve_bytes(wallet_id, request.body_bytes))
         receipts = await _find_undeleted_receipts(request, wallet_id, body)
         if body.previous_response_id:
             summary = await _find_previous_response(request, wallet_id, body.previous_response_id, receipts)
-            earlier_messages = _decode_request(summary.generation_request).messages or []
-            add_referenced_messages(*earlier_messages[decode_attributes(summary.info).has_instructions :])
-            add_referenced_messages(await _read_message(request, summary.info))
+            info, prompt = summary.info, summary.generation_request
+            with limiter.reserve_bytes(wallet_id, len(prompt)):
+                earlier_messages, byte_count = await limiter.decode_body(
+                    wallet_id, partial(_decode_prompt, info), prompt
+                )
+            add_referenced_messages(earlier_messages, byte_count)
+            add_referenced_message(await _read_message(request, info))
             if earlier_messages and earlier_messages[-1].role == "assistant":  # The answer continued that message.
                 text = messages[-2].content + messages[-1].content
                 messages[-2:] = [ChatMessage("assistant", text, _list_calls(messages[-2:]))]
@@ -82,10 +88,20 @@ async def build_messages(request: Request, wallet_id: str, body: ResponseBody) -
                 summary = await _find_item(request, wallet_id, item.id or "", receipts)
                 # A healthy cluster may need longer for all items than the deadline allows.
                 request.deadline.postpone(request.connection.loop.time() - started_at)
-                add_referenced_messages(await _read_item(request, summary.info, item.id or ""))
+                add_referenced_message(await _read_item(request, summary.info, item.id or ""))
             else:
                 messages.append(item.to_chat_message())
     return _merge_assistant_messages(messages)
+
+
+def _decode_prompt(info: StreamInfo, prompt: bytes) -> tuple[list[ChatMessage], int]:
+    """Return the stored messages that a follow-up inherits, and their size."""
+    messages = (_decode_request(prompt).messages or [])[decode_attributes(info).has_instructions :]
+    return messages, _count_bytes(messages)
+
+
+def _count_bytes(messages: list[ChatMessage]) -> int:
+    return sum(len(message.content.encode()) for message in messages) + GenerationRequest(messages).count_tool_bytes()
 
 
 def _merge_assistant_messages(messages: list[ChatMessage]) -> list[ChatMessage]:

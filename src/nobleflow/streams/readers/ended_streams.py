@@ -29,6 +29,9 @@ from nobleflow.streams.segments.table import SegmentTable
 from nobleflow.streams.state import StreamState, decode_archived_stream
 from nobleflow.streams.token_log import TokenView
 
+PROMPT_BYTES_PER_SECOND = 8 << 20
+_PROMPT_BURST_SECONDS = 1.0
+_SMALL_PROMPT_BYTES = 16 << 10
 _CACHED_STREAM_COUNT = 16
 
 _Request = Subscribe | Query
@@ -42,6 +45,8 @@ class EndedStreams:
         self._context = table.context
         self._cached_copies: dict[StreamKey, _Copy] = {}
         """The least recently used first. A long backlog is read in many parts, and items never change."""
+        self._prompts_sent_at: dict[ProcessId, float] = {}
+        """When each asker's prompts will have left, at PROMPT_BYTES_PER_SECOND."""
         self._waiting_requests: dict[StreamKey, dict[tuple[ProcessId, int], _Request]] = {}
         """By the archive item that is being read for them."""
         self._deletion_requests: dict[StreamKey, dict[tuple[ProcessId, int], _Request]] = {}
@@ -181,11 +186,23 @@ class EndedStreams:
         else:
             if not request.includes_prompt:
                 summary = msgspec.structs.replace(summary, generation_request=b"")
+            elif not self._reserve_link_bytes(process_id, len(summary.generation_request)):
+                return  # The asker tries the next member.
             if evidence := summary.evidence:
                 token_ids = read_tokens().token_ids.tobytes() if request.includes_evidence else None
                 evidence = None if token_ids is None else msgspec.structs.replace(evidence, token_ids=token_ids)
                 summary = msgspec.structs.replace(summary, evidence=evidence)
             send(process_id, QueryResult(request.request_id, summary, is_provisional))
+
+    def _reserve_link_bytes(self, process_id: ProcessId, prompt_bytes: int) -> bool:
+        """A leaky bucket for each link, which also carries the journal and is aborted when its buffer is full."""
+        if process_id == self._context.outbox.local_id or prompt_bytes <= _SMALL_PROMPT_BYTES:
+            return True
+        now = self._context.clock.monotonic()
+        sent_at = max(self._prompts_sent_at.get(process_id, now), now)
+        if is_allowed := sent_at <= now + _PROMPT_BURST_SECONDS:
+            self._prompts_sent_at[process_id] = sent_at + prompt_bytes / PROMPT_BYTES_PER_SECOND
+        return is_allowed
 
     def _release_local_reader(self, process_id: ProcessId, request: _Request) -> None:
         """A local lease never times out. Any other asker repeats its request to all members."""
