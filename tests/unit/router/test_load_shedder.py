@@ -34,6 +34,18 @@ def test_limit_from_before_the_readers_returned_ends_with_the_saturation():
     assert shedder.stream_limit > STREAM_COUNT
 
 
+def test_limit_that_followed_a_falling_count_returns_to_the_capacity_within_seconds():
+    """The demand keeps the count at the limit, and the utilization is in proportion to it."""
+    shedder = LoadShedder()
+    record_seconds(shedder, 3, 1.0, 0.1, stream_count=300)
+
+    for _ in range(4):
+        stream_count = min(shedder.stream_limit, STREAM_COUNT)
+        record_seconds(shedder, 1, 0.1 + 0.5 * stream_count / STREAM_COUNT, 0.002, stream_count)
+
+    assert shedder.stream_limit > STREAM_COUNT
+
+
 def test_busy_process_that_keeps_up_and_one_long_pause_shed_nothing():
     shedder = LoadShedder()
     record_seconds(shedder, 10, 0.98, 0.005)

@@ -18,6 +18,7 @@ _LOADED_LONG_TICK_END_UTILIZATION = 0.76
 """With alternating reads it saves only a twelfth, and adds twice the latency."""
 _MIN_HOLD_UTILIZATION = 0.85
 _SATURATED_UTILIZATION = 0.92
+_TARGET_UTILIZATION = 0.85
 _SATURATED_LAG_SECONDS = 0.015
 _STARVED_LAG_SECONDS = 0.08
 """A process that other work keeps from its CPU never reaches the utilization, but its timers are always late."""
@@ -79,4 +80,6 @@ class LoadShedder:
         elif self.stream_limit > 1.5 * stream_count:
             self.stream_limit = inf
         else:
-            self.stream_limit = 1.01 * max(self.stream_limit, stream_count)
+            # The count may have fallen far below the capacity, as when a backlog of answers was delivered at once.
+            estimated_capacity = stream_count * _TARGET_UTILIZATION / max(self.utilization, SPARE_CPU_UTILIZATION)
+            self.stream_limit = max(1.01 * max(self.stream_limit, stream_count), estimated_capacity)
