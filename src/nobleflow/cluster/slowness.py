@@ -54,7 +54,7 @@ class SlownessMonitor:
         has_scores = all(peer.info.versions.newest >= _MIN_VERSION for peer in peers)
         if has_scores and stream_count >= _MIN_STREAM_COUNT and 2 * self._count_punctual_peers(peers) > len(peers):
             self._slow_until = now + MIN_SLOW_SECONDS
-        if not self._is_among_slowest(peers) or median_score > max(MIN_SLOW_SCORE, score / _OUTLIER_FACTOR):
+        if not self._is_among_slowest(peers, now) or median_score > max(MIN_SLOW_SCORE, score / _OUTLIER_FACTOR):
             self._slow_until = -inf
         if self.is_slow != (now < self._slow_until):
             self.is_slow = not self.is_slow
@@ -67,7 +67,7 @@ class SlownessMonitor:
         min_time, max_score = self._late_since + _CONFIRMATION_SECONDS, self.late_score / _OUTLIER_FACTOR
         return sum(peer.heartbeat_time >= min_time and peer.load.late_score <= max_score for peer in peers)
 
-    def _is_among_slowest(self, peers: list[Peer]) -> bool:
+    def _is_among_slowest(self, peers: list[Peer], now: float) -> bool:
         """A process that is slow already precedes one that would become so, so that no two take turns."""
         own_router_id, own_rank = self._info.router_id, (self.is_slow, self.late_score, self._info.process_id)
         preceding_router_ids = {
@@ -75,8 +75,15 @@ class SlownessMonitor:
             for peer in peers
             if peer.load.is_slow and (True, peer.load.late_score, peer.info.process_id) > own_rank
         }
-        router_count = len({own_router_id, *(peer.info.router_id for peer in peers)})
-        return len(preceding_router_ids - {own_router_id}) < router_count // ROUTERS_PER_SLOW_ROUTER
+        # Over lossy links a healthy peer times out now and then, which must not shrink the cluster.
+        router_ids = {
+            peer.info.router_id
+            for peer in self._membership.list_peers()
+            if not peer.info.is_retiring and (peer.is_alive or peer.heartbeat_time > now - MIN_SLOW_SECONDS)
+        }
+        return (
+            len(preceding_router_ids - {own_router_id}) < len({own_router_id, *router_ids}) // ROUTERS_PER_SLOW_ROUTER
+        )
 
     def _has_headroom(self, peers: list[Peer]) -> bool:
         """Once the load has moved, the others' busy ratios include it."""

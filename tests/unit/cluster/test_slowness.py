@@ -96,6 +96,17 @@ def test_process_is_no_longer_slow_once_most_are_as_late():
     assert cluster.list_slow_indexes() == []
 
 
+@pytest.mark.parametrize(("silent_seconds", "expected_indexes"), [(3, [0]), (MIN_SLOW_SECONDS + 1, [])])
+def test_one_of_four_routers_stays_slow_while_a_peer_has_only_briefly_timed_out(silent_seconds, expected_indexes):
+    cluster = Cluster(router_count=4)
+    raise_scores(cluster, [5])
+
+    cluster._peers[-1].is_alive = False
+    cluster.run_reviews([5], silent_seconds, has_gossip=False)
+
+    assert cluster.list_slow_indexes() == expected_indexes
+
+
 def test_no_process_is_slow_beside_an_earlier_release():
     cluster = Cluster()
     cluster._peers[-1].info = replace(cluster._peers[-1].info, versions=VersionRange(1, 2))

@@ -20,6 +20,7 @@ _TRANSFER_AFTER_SECONDS = 0.3
 _MAX_TRANSFERRED_STREAMS = 100
 _TRANSFER_DEADLINE_SECONDS = 15.0
 """A takeover stalls streams in proportion to their number, so a full segment first lets some of them end."""
+_SLOW_SUCCESSOR_AFTER_SECONDS = _TRANSFER_DEADLINE_SECONDS + 2
 _MOVE_AFTER_SECONDS = 1.0
 _MOVES_PER_TICK = 5
 """Of workers, and of readers. The other routers have their own load, and a reader costs them a handshake."""
@@ -113,9 +114,11 @@ class Drain:
         self._elapsed_seconds = elapsed_seconds
         if elapsed_seconds > _TRANSFER_AFTER_SECONDS and self._has_remaining_router():
             # If no other router takes new streams until this one is back, the drain must be short.
-            is_urgent = not self._can_peer_open_segment() or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
+            is_needed_back = not self._can_peer_open_segment()
+            is_urgent = is_needed_back or elapsed_seconds > _TRANSFER_DEADLINE_SECONDS
             excluded_ids = self._list_draining_peers()  # They would transfer the leadership back.
-            excluded_ids.update(() if is_urgent else self._membership.congestion.slow_ids)
+            if not is_needed_back and elapsed_seconds <= _SLOW_SUCCESSOR_AFTER_SECONDS:
+                excluded_ids.update(self._membership.congestion.slow_ids)
             for segment in self._table.list_led_segments():
                 if is_urgent or len(segment.streams) <= _MAX_TRANSFERRED_STREAMS:
                     self._table.journal.transfer_leadership(segment.segment_id, excluded_ids)
