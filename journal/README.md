@@ -55,6 +55,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Process model](process-model.md) | Several processes as one router, and garbage collection pauses |
 | [CPU per token](cpu-per-token.md) | Where a token's CPU time goes, and what each change gained |
 | [Data plane](data-plane.md) | A whole tick's tokens at once, and what each change gained |
+| [Backlogs](backlogs.md) | Repetitions that kept saturated routers saturated after a crash, and the runs at the limits |
 | [Bounded passes](bounded-passes.md) | Deadlines for streams that only wait, and a budget for checks and searches |
 | [Tick](tick.md) | A long tick that delays no handoff, and a longer tick and the hold as reserves |
 | [Alternating reads](alternating-reads.md) | Half of the decoding workers in each tick, instead of a longer tick |

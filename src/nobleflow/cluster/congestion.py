@@ -3,6 +3,9 @@
 Each timeout that expires causes work: an election, a search, a reconnection. If the peer was only slow, that work
 makes it slower. So late frames lengthen the waits for their sender and space out the frames to it. Those of several
 routers lengthen all waits, and those of most stop new streams.
+
+A request and its answer also wait for a pass of each event loop. That time is the *backlog*, and a repetition within it
+only lengthens those passes. See journal/backlogs.md.
 """
 
 from collections.abc import Collection, Iterable
@@ -11,7 +14,7 @@ from math import ceil, inf
 
 from nobleflow.cluster.shared_outage import SharedOutageDetector
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, count_routers, is_same_router
-from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS, NORMAL_STALL_SECONDS
+from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS, MAX_BACKLOG_SECONDS, NORMAL_STALL_SECONDS
 
 NORMAL_DELAY_SECONDS = 0.1
 """A busy peer stays below it, and one retransmission by TCP exceeds it."""
@@ -67,6 +70,12 @@ class CongestionMonitor:
         """The least seconds between two frames to each peer whose own frames are late."""
         self.unreliable_ids: set[ProcessId] = set()
         """The peers whose frames have lately been late several times."""
+        self.lag_seconds = 0.0
+        """The recent peak of this process's timer lag and of its workers' wait for a read, or 0 if that is normal."""
+        self.worker_waited_at = -inf
+        """When a worker's connection last waited long for a read."""
+        self._peer_lags: dict[ProcessId, float] = {}
+        """Those above 0 that peers have reported."""
         self._local_id = local_id
         self._links: dict[ProcessId, _Link] = {}
         self._peer_factors: dict[ProcessId, float] = {}
@@ -91,6 +100,17 @@ class CongestionMonitor:
         if not self._peer_factors:
             return self.timeout_factor
         return max([self.timeout_factor, *(self._peer_factors.get(key, 1.0) for key in process_ids if key is not None)])
+
+    @property
+    def max_backlog_seconds(self) -> float:
+        return self.get_backlog_seconds(self._peer_lags)
+
+    def get_backlog_seconds(self, process_ids: Iterable[ProcessId | None]) -> float:
+        """Return how long a request to any of `process_ids` and its answer may wait for event loops."""
+        if not self._peer_lags:
+            return self.lag_seconds
+        peer_seconds = max((self._peer_lags.get(key, 0.0) for key in process_ids if key is not None), default=0.0)
+        return min(self.lag_seconds + peer_seconds, MAX_BACKLOG_SECONDS)
 
     def get_late_score(self, process_id: ProcessId) -> float:
         link = self._links.get(process_id)
@@ -122,7 +142,22 @@ class CongestionMonitor:
     def record_timer_lag(self, lag_seconds: float, now: float) -> None:
         if lag_seconds > NORMAL_DELAY_SECONDS:
             self._timer_late_at = now
+            self._raise_lag(lag_seconds)
             self._is_timer_late |= now > self._timer_excused_until
+
+    def record_worker_wait(self, seconds: float, now: float) -> None:
+        if seconds > NORMAL_DELAY_SECONDS:
+            self.worker_waited_at = now
+            self._raise_lag(seconds)
+
+    def _raise_lag(self, seconds: float) -> None:
+        self.lag_seconds = min(max(self.lag_seconds, seconds), MAX_BACKLOG_SECONDS)
+
+    def record_peer_lag(self, sender_id: ProcessId, lag_seconds: float) -> None:
+        if lag_seconds:
+            self._peer_lags[sender_id] = lag_seconds
+        else:
+            self._peer_lags.pop(sender_id, None)
 
     def record_frame(
         self, sender_id: ProcessId, boot_id: int, sent_at: float, read_at: float, now: float, late_score: float = 0.0
@@ -191,6 +226,8 @@ class CongestionMonitor:
             if factor > 1
         }
         decay = 0.5 ** (elapsed_seconds / _HALF_LIFE_SECONDS)
+        self.lag_seconds *= decay if self.lag_seconds > NORMAL_DELAY_SECONDS else 0.0
+        self._peer_lags = {key: lag * decay for key, lag in self._peer_lags.items() if lag > NORMAL_DELAY_SECONDS}
         self.frame_intervals = {
             key: seconds * decay
             for key, seconds in self.frame_intervals.items()

@@ -16,7 +16,7 @@ _INTEGER, _FLOAT = np.dtype("<i8"), np.dtype("<f4")
 _PROCESS_KEY = ""
 _IS_RETIRED, _IS_SERVING, _ACCEPTS_SEGMENTS, _STREAM_COUNT, _IS_DRAINING = range(5)
 _BUSY_RATIO, _MEAN_SHED_SHARE, _MEAN_READER_COUNT, _HAS_SLOW_DISK = range(5, 9)
-_SECRETS_DIGEST, _LATE_SCORE, _IS_SLOW, _PROCESS_COLUMN_COUNT = range(9, 13)
+_SECRETS_DIGEST, _LATE_SCORE, _IS_SLOW, _HAS_LONG_SYNCS, _PROCESS_COLUMN_COUNT = range(9, 14)
 _POOL_FIELDS = fields(PoolLoad)
 """They follow a first column that is 1 if the process has the pool, even an empty one."""
 _SLOT_COLUMNS = [1 + PoolLoad.__struct_fields__.index(name) for name in ("free_slot_count", "preemptible_slot_count")]
@@ -89,7 +89,7 @@ class HeartbeatTable:
         values[_PROCESS_KEY] = (
             *(False, load.is_serving, load.accepts_segments, load.stream_count, load.is_draining),
             *(load.busy_ratio, load.mean_shed_share, load.mean_reader_count, load.has_slow_disk),
-            *(self.own_secrets_digest, load.late_score, load.is_slow),
+            *(self.own_secrets_digest, load.late_score, load.is_slow, load.has_long_syncs),
         )
         self._add_models(values)
         for key, matrix in self._loads.items():
@@ -192,6 +192,7 @@ class HeartbeatTable:
             bool(process[_HAS_SLOW_DISK]),
             process[_LATE_SCORE],
             bool(process[_IS_SLOW]),
+            bool(process[_HAS_LONG_SYNCS]),
         )
 
     def sum_pool_loads(self, model: str) -> PoolLoad:
@@ -216,10 +217,11 @@ class HeartbeatTable:
     def list_slow_ids(self) -> list[ProcessId]:
         return self._list_ids(self._is_alive & (self._loads[_PROCESS_KEY][:, _IS_SLOW] > 0))
 
-    def has_tolerated_slow_disk(self) -> bool:
+    def has_tolerated_slow_disk(self, *, needs_long_syncs: bool = False) -> bool:
         """Return whether a live peer accepts segments although its disk is slow."""
         loads = self._loads[_PROCESS_KEY]
-        return bool((self._is_alive & (loads[:, _HAS_SLOW_DISK] * loads[:, _ACCEPTS_SEGMENTS] > 0)).any())
+        is_slow = loads[:, _HAS_SLOW_DISK] * (loads[:, _HAS_LONG_SYNCS] if needs_long_syncs else 1)
+        return bool((self._is_alive & (is_slow * loads[:, _ACCEPTS_SEGMENTS] > 0)).any())
 
     def list_retired_ids(self) -> list[ProcessId]:
         return self._list_ids(self._loads[_PROCESS_KEY][:, _IS_RETIRED] > 0)

@@ -36,6 +36,8 @@ class ProcessLoad(Struct, array_like=True, frozen=True, gc=False):
     late_score: float = 0.0
     is_slow: bool = False
     """Its `late_score` is far above the others'. It gets no workers, jobs or segments that another can take."""
+    has_long_syncs: bool = False
+    """Its slow disk has just completed a sync, and so is not frozen."""
 
 
 class ProcessInfo(Struct, array_like=True, frozen=True, gc=False):

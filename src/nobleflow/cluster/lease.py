@@ -23,8 +23,10 @@ class Takeover(RelayMessage, tag="c_takeover"):
 
 
 def has_lease_expired(outbox: Outbox, peer_id: ProcessId | None, silent_seconds: float) -> bool:
-    is_late = silent_seconds > LEASE_TIMEOUT_SECONDS
-    return is_late and silent_seconds > LEASE_TIMEOUT_SECONDS * outbox.get_timeout_factor([peer_id])
+    if silent_seconds <= LEASE_TIMEOUT_SECONDS:
+        return False
+    timeout_seconds = LEASE_TIMEOUT_SECONDS * outbox.get_timeout_factor([peer_id])
+    return silent_seconds > max(timeout_seconds, LEASE_TIMEOUT_SECONDS + 2 * outbox.get_backlog_seconds([peer_id]))
 
 
 class SourceLease:
@@ -76,7 +78,7 @@ class SourceLease:
         self.next_send_at = min(self.next_send_at, self._compute_renewal_time(outbox, now))
 
     def start_search(self, now: float) -> None:
-        self.source_id, self.hinted_id, self._skips_left = None, None, 0
+        self.source_id, self.hinted_id, self._skips_left, self._asked_ids = None, None, 0, ()
         self._search_started_at = self.next_send_at = now
 
     def get_search_seconds(self, now: float) -> float:
@@ -89,7 +91,10 @@ class SourceLease:
         if self.source_id is not None and has_lease_expired(outbox, self.source_id, now - self.confirmed_at):
             outbox.leader_hints.remove_process(self.source_id)
             self.start_search(now)
-        return now >= self.next_send_at
+        if now < self.next_send_at:
+            return False
+        receiver_ids = self._asked_ids if self.source_id is None else (self.source_id,)
+        return not receiver_ids or now >= self.next_send_at + outbox.get_backlog_seconds(receiver_ids)
 
     def send_renewal(self, outbox: Outbox, message: Struct, now: float) -> None:
         if self.source_id is not None:

@@ -43,7 +43,7 @@ MAX_FORGOTTEN_ROUTER_COUNT = 256
 MIN_SLOW_DISK_SECONDS = 3.0
 """A disk that hangs also looks slow at first, but for less long. It must not lengthen the wait for a commit."""
 SLOW_DISK_MEMORY_SECONDS = 9.0
-"""A slow disk also looks hung, during a batch with several syncs. That is when the longer wait is needed."""
+"""A slow disk's syncs vary, and one may look hung. That is when the longer wait is needed."""
 QUERY_TIMEOUT_SHARE = 0.6
 """Of the failure timeout. Neighbors are asked for heartbeats that are older, because the gossip's links may be cut."""
 RECORDS_PER_MESSAGE = 128
@@ -204,7 +204,9 @@ class Membership(MemberView):
         is_disk_tolerated = load.has_slow_disk and load.accepts_segments
         if is_disk_tolerated or self._table.has_tolerated_slow_disk():
             self._slow_disk_since = min(self._slow_disk_since, now)
-            if now - self._slow_disk_since >= MIN_SLOW_DISK_SECONDS:
+            has_long_syncs = is_disk_tolerated and load.has_long_syncs
+            has_long_syncs |= self._table.has_tolerated_slow_disk(needs_long_syncs=True)
+            if has_long_syncs or now - self._slow_disk_since >= MIN_SLOW_DISK_SECONDS:
                 self._slow_commits_until = now + SLOW_DISK_MEMORY_SECONDS
         elif now > self._slow_commits_until:
             self._slow_disk_since = inf

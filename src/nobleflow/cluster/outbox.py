@@ -7,6 +7,7 @@ from msgspec import Struct
 from nobleflow.cluster.congestion import CongestionMonitor
 from nobleflow.cluster.leader_hints import LeaderHints
 from nobleflow.protocol.identifiers import ProcessId, SegmentId, parse_receipt
+from nobleflow.protocol.timeouts import SEARCH_TIMEOUT_SECONDS
 
 
 class RelayMessage(Struct, array_like=True, gc=False):
@@ -30,6 +31,7 @@ class Outbox:
         self.leader_hints = LeaderHints()
         self._congestion = congestion
         self.get_timeout_factor = congestion.get_timeout_factor
+        self.get_backlog_seconds = congestion.get_backlog_seconds
         self.record_arrival = congestion.record_arrival
         self.has_recent_timer_lag = congestion.has_recent_timer_lag
         self._batches: dict[ProcessId, list[Struct]] = {}
@@ -45,6 +47,14 @@ class Outbox:
     @property
     def max_timeout_factor(self) -> float:
         return self._congestion.max_timeout_factor
+
+    @property
+    def max_backlog_seconds(self) -> float:
+        return self._congestion.max_backlog_seconds
+
+    @property
+    def worker_waited_at(self) -> float:
+        return self._congestion.worker_waited_at
 
     @property
     def expects_slow_commits(self) -> bool:
@@ -74,6 +84,9 @@ class Outbox:
         if segment_id is None or self.max_timeout_factor == self.timeout_factor:
             return self.timeout_factor
         return self.get_timeout_factor(self.find_segment_members(segment_id))
+
+    def compute_search_timeout(self, timeout_factor: float) -> float:
+        return max(SEARCH_TIMEOUT_SECONDS * timeout_factor, SEARCH_TIMEOUT_SECONDS + 2 * self.max_backlog_seconds)
 
     def send_to_members(self, receipt: str, message: Struct) -> None:
         for process_id in self.find_members(receipt):

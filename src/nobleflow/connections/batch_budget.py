@@ -22,9 +22,17 @@ STARTUP_SECONDS = 15.0
 class BatchBudget:
     """The tables of a process share one, so that neither takes the other's batches for other work."""
 
-    def __init__(self, has_failing_peer: Callable[[], bool] = lambda: False) -> None:
-        """Only `has_failing_peer` allows a burst, which any other storm of handshakes would use to stall streams."""
+    def __init__(
+        self,
+        has_failing_peer: Callable[[], bool] = lambda: False,
+        awaits_election: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """Only `has_failing_peer` allows a burst, which any other storm of handshakes would use to stall streams.
+
+        While `awaits_election` holds, batches are short, because each of its seven messages waits for a pass.
+        """
         self._has_failing_peer = has_failing_peer
+        self._awaits_election = awaits_election
         self._startup_end_time = time.monotonic() + STARTUP_SECONDS
         self._queue_seconds = self._credit_seconds = 0.0
         self._credited_at = time.monotonic()
@@ -32,6 +40,9 @@ class BatchBudget:
     def record_queue_work(self, cpu_seconds: float) -> None:
         self._queue_seconds += cpu_seconds
         self._credit_seconds -= cpu_seconds
+
+    def expects_resumes(self, now: float) -> bool:
+        return now < self._startup_end_time or self._has_failing_peer()
 
     def measure_other_work(self, cpu_seconds: float) -> float:
         """Return how much of the thread's `cpu_seconds` was not for the queues."""
@@ -48,6 +59,8 @@ class BatchBudget:
         self._credit_seconds, self._credited_at = min(max(credit_seconds, 0.0), MAX_CREDIT_SECONDS), now
         if now < self._startup_end_time:
             return MIN_BATCH_SECONDS if is_startup_delayed() else STARTUP_BATCH_SECONDS
+        if self._awaits_election():
+            return MIN_BATCH_SECONDS
         burst_seconds = min(BURST_WORK_SHARE * other_seconds, self._credit_seconds, STARTUP_BATCH_SECONDS)
         seconds = min(max(OTHER_WORK_SHARE * other_seconds, MIN_BATCH_SECONDS), MAX_BATCH_SECONDS)
         seconds *= 1 + (BACKLOG_FACTOR - 1) * backlog_user_share

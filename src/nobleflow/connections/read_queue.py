@@ -12,6 +12,8 @@ Item = TypeVar("Item")
 
 MAX_QUEUED_SECONDS = 4.0
 """A reset then sends the client to another router, before its own timeout would."""
+MAX_ORDERED_WAIT_SECONDS = 0.8
+"""With its admission, a connection that has waited longer is answered only after its client has hedged."""
 
 
 class ReadQueue(Generic[Item]):
@@ -20,7 +22,7 @@ class ReadQueue(Generic[Item]):
     def __init__(self, *, serves_newest_first: bool) -> None:
         """`serves_newest_first` orders equal ranks. It suits dialers whose timeout would end during a long wait.
 
-        Any queue does so while its items expire, because its oldest would expire during their service.
+        Any queue does so during a backlog, because the clients of its oldest items have tried other routers by then.
         """
         self._newest_first_until = inf if serves_newest_first else -inf
         self._sequence_numbers = count(1)
@@ -65,12 +67,16 @@ class ReadQueue(Generic[Item]):
             elif self._queued_times.pop(item := heappop(items)[2], None) is not None:
                 yield item
 
-    def take_expired_items(self, now: float, *, is_flood: bool = False) -> list[Item]:
-        """A flood does not reverse the order, because its endless new items would overtake each user's."""
+    def take_expired_items(self, now: float, *, is_flood: bool = False, has_resumes: bool = False) -> list[Item]:
+        """A flood does not reverse the order, because its endless new items would overtake each user's.
+
+        With `has_resumes`, the oldest items are accepted streams, and stay first until some expire.
+        """
         expired = takewhile(lambda entry: now - entry[1] > MAX_QUEUED_SECONDS, self._queued_times.items())
         expired_items = [item for item, _ in expired]
-        if expired_items and not is_flood:
-            self._newest_first_until = max(self._newest_first_until, now + MAX_QUEUED_SECONDS)
+        max_wait_seconds = MAX_QUEUED_SECONDS if has_resumes else MAX_ORDERED_WAIT_SECONDS
+        if self.compute_wait(now) > max_wait_seconds and not is_flood:
+            self._newest_first_until = max(self._newest_first_until, now + max_wait_seconds)
         for item in expired_items:
             del self._queued_times[item]
         for items in self._items.values():

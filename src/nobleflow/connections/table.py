@@ -39,7 +39,7 @@ from nobleflow.dataplane.tables import Table, reserve_memory, view_rows
 from nobleflow.network.listener import MAX_ACCEPTS_PER_POLL
 
 CHECK_INTERVAL_SECONDS = 0.5
-BACKLOG_SECONDS = 1.0
+BACKLOG_SECONDS = 0.4
 """A longer wait in the read queue is an overload."""
 EVICTION_SHARE = 0.02
 """Of `max_connections`. Selecting them takes a pass over all connections."""
@@ -99,11 +99,15 @@ class ConnectionTable:
         self._budget = budget
         self._worker_input = worker_input
         self._loop = asyncio.get_running_loop()
-        self._connections: dict[Connection, None] = {}
+        self._connections: dict[Connection, int] = {}
+        """With their descriptors."""
+        self._clients_by_fd: dict[int, Connection] = {}
         self._ending_connections: dict[Connection, None] = {}
         self._queued_new_connections: set[Connection] = set()
         self._read_queue: ReadQueue[Connection] = ReadQueue(serves_newest_first=self.is_for_workers)
         self._epolls = select.epoll(), select.epoll()
+        self._hangup_epoll = select.epoll()
+        """Has every client's socket, also one that is queued or not being read."""
         self.batch_epoll_fd, self.urgent_epoll_fd = (epoll.fileno() for epoll in self._epolls)
         self._ready_events = view_rows(EpollEvent, bytearray(_MAX_READY_COUNT * EpollEvent.dtype.itemsize))
         self._received_messages = view_rows(ReceivedMessage, bytearray(ReceivedMessage.dtype.itemsize))
@@ -171,6 +175,7 @@ class ConnectionTable:
             self._loop.remove_reader(epoll.fileno())
             epoll.close()
             free_bio(bio)
+        self._hangup_epoll.close()
         self.batch_epoll_fd = self.urgent_epoll_fd = -1  # A later poll finds nothing.
 
     def set_deferred(self, is_deferred: bool) -> None:
@@ -195,6 +200,13 @@ class ConnectionTable:
 
     def poll_without_accepting(self) -> None:
         self._poll_connections(self.batch_epoll_fd, accepts=False)
+
+    def list_disconnected_protocols(self) -> list[ConnectionProtocol]:
+        """Return those that are closing, and the clients whose FIN or reset the kernel has, even behind unread data."""
+        events = [] if self._hangup_epoll.closed else self._hangup_epoll.poll(0, len(self) + 1)
+        connections = [self._clients_by_fd[fd] for fd, _ in events if fd in self._clients_by_fd]
+        connections += [connection for connection in self._ending_connections if connection.is_closing()]
+        return [connection.protocol for connection in connections if connection.protocol is not None]
 
     # The connections' calls.
 
@@ -400,7 +412,9 @@ class ConnectionTable:
         now = time.monotonic()
         self._backlog_user_share = self._measure_user_share() * (self._read_queue.compute_wait(now) > BACKLOG_SECONDS)
         is_flood = self._backlog_user_share < _MAX_FLOOD_USER_SHARE
-        self._drop_connections(self._read_queue.take_expired_items(now, is_flood=is_flood), "queue_timeout")
+        has_resumes = self._budget.expects_resumes(now)
+        expired_connections = self._read_queue.take_expired_items(now, is_flood=is_flood, has_resumes=has_resumes)
+        self._drop_connections(expired_connections, "queue_timeout")
         self.causes.remove_unused_causes(now)
         self._may_have_evictable_connection = True
 
@@ -431,11 +445,20 @@ class ConnectionTable:
                 accepted_socket.close()
                 continue
             connection = Connection(self, accepted_socket, build_source_name(address[0]))
-            self._connections[connection] = None
+            self._connections[connection] = accepted_socket.fileno()
             connection.protocol = self._create_protocol(connection)
             connection.update_registration()
+            if not self.is_for_workers:
+                self._register_hangup(connection)
             self._charge_connection(connection, _ACCEPT_SECONDS)
         return accepted_count
+
+    def _register_hangup(self, connection: Connection) -> None:
+        self._clients_by_fd[connection.row.fd] = connection
+        try:
+            self._hangup_epoll.register(connection.row.fd, select.EPOLLRDHUP)
+        except OSError as error:
+            connection.abort(error.with_traceback(None))
 
     def _evict_connections(self) -> None:
         count = max(int(EVICTION_SHARE * self._max_connections), 1)
@@ -476,6 +499,6 @@ class ConnectionTable:
         for connection in ending_connections:
             connection.finish_output()
             if connection.protocol is None:
-                self._connections.pop(connection, None)
+                self._clients_by_fd.pop(self._connections.pop(connection, -1), None)
                 self._read_queue.remove_item(connection)
                 self._queued_new_connections.discard(connection)

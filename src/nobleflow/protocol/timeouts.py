@@ -45,6 +45,8 @@ UNDELAYED_SEARCH_SECONDS = 3.0
 RENEWAL_INTERVAL_SECONDS = 0.2
 BUSY_SOURCE_DELAY_SECONDS = 0.2
 """How much later a request is repeated to a leader that is busy with a takeover."""
+MAX_BACKLOG_SECONDS = 0.5
+"""How much later it is repeated while event loops are late. A lease or a search then lasts longer by twice that."""
 MAX_UNCHECKED_TAKEOVER_SECONDS = 0.6
 """How long a new leader may leave out the periodic checks of the streams that it took over."""
 LEASE_TIMEOUT_SECONDS = 0.7
@@ -77,6 +79,9 @@ assert (
     RENEWAL_INTERVAL_SECONDS + BUSY_SOURCE_DELAY_SECONDS + MAX_TICK_SECONDS + MAX_FRAME_WAIT_SECONDS
     < LEASE_TIMEOUT_SECONDS
 ), "a lease would expire while its renewal waits to be sent"
+assert RENEWAL_INTERVAL_SECONDS + BUSY_SOURCE_DELAY_SECONDS + 2 * MAX_BACKLOG_SECONDS < READER_LEASE_SECONDS, (
+    "a leader would remove a reader whose renewal waits for late event loops"
+)
 assert MAX_UNCHECKED_TAKEOVER_SECONDS < LEASE_TIMEOUT_SECONDS, "a lease could expire before a new leader checks it"
 assert LEASE_TIMEOUT_SECONDS < READER_LEASE_SECONDS, "a leader would remove a reader before that repeats its request"
 assert LEASE_TIMEOUT_SECONDS + SEARCH_TIMEOUT_SECONDS < REATTACHMENT_SECONDS, (

@@ -42,6 +42,10 @@ class SimulatedConnectionTable:
     def listen(self, listener, create_protocol, max_connections, siblings):
         self.create_protocol = create_protocol
 
+    def list_disconnected_protocols(self):
+        transports = (transport for transport in self.transports[1:] if transport.protocol)
+        return [item.protocol for item in transports if item.is_closing() or not item.is_established()]
+
     def add_messages(self, headers, data):
         read_bytes = BytesIO(data).read
         for handle, size in MESSAGE_HEADER.iter_unpack(headers):
@@ -66,6 +70,10 @@ class ClientTransport:
         self._upstream = OrderedChannel(process.machine, lambda: UPSTREAM_DELAY_SECONDS)
         self.closed_at = inf
         """When the server's end was closed, by either side or by the death of its process."""
+
+    @property
+    def protocol(self):
+        return self._protocol
 
     # The client's calls.
 

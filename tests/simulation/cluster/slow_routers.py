@@ -71,12 +71,18 @@ class SlowCluster(SimulatedCluster):
 
 
 def delay_writes(monkeypatch, process, log_write_seconds):
-    """The log's writes take the given durations in turn, and all others the shortest."""
+    """The log's writes take the given durations in turn, and all others the shortest, which is that of one sync."""
     call_later, durations = process.machine.call_later, cycle(log_write_seconds)
+    sync_seconds, storage = min(log_write_seconds), process._storage
+
+    def count_sync():
+        storage.log_sync_count += 1
 
     def schedule_call(seconds, callback, *arguments):
         if callback == process._complete_storage:
-            seconds = next(durations) if arguments == ("log",) else min(log_write_seconds)
+            seconds = next(durations) if arguments == ("log",) else sync_seconds
+            for sync_index in range(round(seconds / sync_seconds)) if arguments == ("log",) else ():
+                call_later((sync_index + 0.999) * sync_seconds, count_sync)
         return call_later(seconds, callback, *arguments)
 
     monkeypatch.setattr(process.machine, "call_later", schedule_call)

@@ -4,6 +4,7 @@ import pytest
 
 from nobleflow.cluster import slowness
 from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
+from nobleflow.router.core import drain
 from nobleflow.scheduling.trust.history import MIN_IDLE_CONNECTION_SECONDS
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.slow_routers import delay_writes, start_lasting_fault
@@ -69,6 +70,22 @@ def test_slow_router_does_not_keep_the_segment_of_a_killed_router(fault):
 
     leaders = [router for router in cluster.routers[1:] if is_leading(router, client)]
     assert len(leaders) == 1 and leaders != [slow_router]
+
+
+@pytest.mark.parametrize("follower_index", [1, 2])
+def test_drain_does_not_hand_a_full_segment_to_a_slow_router(monkeypatch, follower_index):
+    monkeypatch.setattr(drain, "_MAX_TRANSFERRED_STREAMS", 0)
+    cluster, (client, *_) = start_cluster(2)
+    member_ids = get_segment_members(parse_receipt(client.receipt).segment_id)
+    slow_router = cluster.network.processes[member_ids[follower_index]].router
+    start_lasting_fault(cluster, slow_router, "stutter", 12)
+    cluster.run_until(lambda: list_slow_routers(cluster), 15)
+    slow_router.processes[0].core._membership.balancer.min_busy_ratio = 1  # It would otherwise pass the segment on.
+
+    cluster.routers[0].processes[0].core.start_drain()
+    cluster.run_until(lambda: any(is_leading(router, client) for router in cluster.routers[1:]), 20)
+
+    assert not is_leading(slow_router, client)
 
 
 def test_successor_that_becomes_slow_transfers_only_the_segment_that_it_took_over():
@@ -146,3 +163,17 @@ def test_stream_flows_and_resumes_while_every_write_takes_1_7_seconds(monkeypatc
 
     assert len(client.token_ids) > token_count
     assert "segment cannot commit" not in caplog.text
+
+
+@pytest.mark.parametrize("first_slow_index", [0, 1], ids=["all_disks", "followers"])
+def test_leader_keeps_its_streams_when_slow_disks_begin_with_a_long_batch(monkeypatch, caplog, first_slow_index):
+    caplog.set_level("INFO")
+    cluster, client, routers = start_stream(3)
+    token_count = len(client.token_ids)
+    for router in routers[first_slow_index:]:
+        delay_writes(monkeypatch, router.processes[0], [5.1] + [1.7] * 30)
+
+    cluster.advance_time(10)
+
+    assert "segment cannot commit" not in caplog.text
+    assert len(client.token_ids) > token_count

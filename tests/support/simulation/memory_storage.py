@@ -103,6 +103,8 @@ class MemoryStorage:
         self.batches: dict[StorageQueue, list[StorageOperation]] = {}
         self._on_submit = on_submit
         self._has_started = False
+        self.log_sync_count = 0
+        """Only a test of slow syncs advances it."""
 
     def list_files(self) -> dict[str, int]:
         return {name: len(data) for name, data in self.disk.files.items()}
@@ -113,6 +115,9 @@ class MemoryStorage:
 
     def get_free_bytes(self) -> int:
         return self.disk.free_bytes
+
+    def get_log_sync_count(self) -> int:
+        return self.log_sync_count
 
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         assert queue not in self.batches, f"{queue=} already has a batch in flight"

@@ -8,6 +8,8 @@ import struct
 from dataclasses import dataclass, field
 
 from nobleflow.connections.batch_budget import BatchBudget
+from nobleflow.connections.causes import CpuUsageBySender
+from nobleflow.connections.read_queue import ReadQueue
 from nobleflow.connections.table import ConnectionTable
 from nobleflow.connections.tls_context import TlsContext
 from nobleflow.network.listener import create_listener
@@ -86,6 +88,19 @@ async def serve_echo(tls_directory=None, max_connections=1000, budget=None, sibl
     server.table.listen(listener, lambda connection: EchoProtocol(server, connection), max_connections, siblings)
     with server.resources, contextlib.closing(server.table):
         yield server
+
+
+def measure_last_waits(**options):
+    """100 connections arrive in each second, and 50 are served. Return the waits of the last second."""
+    queue, cause = ReadQueue(serves_newest_first=False), CpuUsageBySender().acquire_cause("source")
+    wait_seconds = []
+    for step_index in range(175):
+        now = step_index / 50
+        queue.take_expired_items(now, **options)
+        for connection_index in range(2):
+            queue.add_item((now, connection_index), cause, 0, now)
+        wait_seconds.append(now - next(queue.take_items())[0])
+    return wait_seconds[-50:]
 
 
 def reset_connection(writer):

@@ -8,12 +8,13 @@ from types import SimpleNamespace
 
 import pytest
 
+from nobleflow.client.failover import DEFAULT_HEDGE_AFTER_SECONDS
 from nobleflow.connections import batch_budget, causes, read_queue
 from nobleflow.connections.batch_budget import MAX_BATCH_SECONDS, STARTUP_BATCH_SECONDS, BatchBudget
 from nobleflow.connections.causes import CpuUsageBySender, build_source_name, charge_cause, is_over_share
 from nobleflow.connections.read_queue import ReadQueue
 from tests.support.waiting import wait_until
-from tests.unit.connections.support import MemoryTlsClient, serve_echo
+from tests.unit.connections.support import MemoryTlsClient, measure_last_waits, serve_echo
 
 
 class CpuClock:
@@ -82,7 +83,7 @@ def test_queue_serves_its_newest_items_first_while_others_expire():
     queue, cause = ReadQueue(serves_newest_first=False), CpuUsageBySender().acquire_cause("source")
 
     def add_items(items, now):
-        queue.take_expired_items(now)
+        queue.take_expired_items(now, has_resumes=True)
         for item in items:
             queue.add_item(item, cause, 0, now)
 
@@ -91,6 +92,11 @@ def test_queue_serves_its_newest_items_first_while_others_expire():
     assert "".join(queue.take_items()) == "dcab"
     add_items("ef", 9)
     assert "".join(queue.take_items()) == "ef"
+
+
+def test_backlog_serves_a_connection_before_its_client_hedges():
+    assert max(measure_last_waits()) < DEFAULT_HEDGE_AFTER_SECONDS
+    assert min(measure_last_waits(is_flood=True)) > DEFAULT_HEDGE_AFTER_SECONDS
 
 
 @pytest.mark.parametrize(("wallet_count", "expected_share"), [(900, 3 / 7), (1, 0.28), (0, 0.2)])
@@ -217,6 +223,14 @@ def test_one_burst_exceeds_the_usual_share_only_after_a_peer_has_failed(cpu_cloc
         assert measure_queue_share(1.0) == pytest.approx(expected_share)
         measure_queue_share(0.3)
         assert measure_queue_share(5.0) == pytest.approx(0.2, abs=0.005)
+
+
+@pytest.mark.parametrize(("awaits_election", "expected_seconds"), [(True, 0.001), (False, 0.06)])
+def test_burst_starts_only_after_the_election(cpu_clock, awaits_election, expected_seconds):
+    budget = BatchBudget(lambda: True, lambda: awaits_election)
+    cpu_clock.seconds += 60
+
+    assert budget.choose_batch_seconds(0.1, batch_budget.time.monotonic(), lambda: False) == expected_seconds
 
 
 async def test_batch_of_one_table_does_not_lengthen_that_of_another(cpu_clock):

@@ -54,6 +54,8 @@ class ConnectionObserver(Protocol):
 
     def has_started_reader(self) -> bool: ...
 
+    def get_reader_id(self) -> int | None: ...
+
     def handle_silence(self) -> None:
         """The client has acknowledged nothing for seconds, but may only be slow or congested."""
 

@@ -1,6 +1,7 @@
 """Failure detection for peers and for the local disk, on a clock that ignores stalls of this process."""
 
 import logging
+from math import inf
 
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.storage.interface import Storage, StorageCompletion, StorageOperation, StorageQueue
@@ -14,6 +15,8 @@ STORAGE_FAILURE_SECONDS = 2.0
 STORAGE_RETRY_SECONDS = 0.5
 FREE_SPACE_INTERVAL_SECONDS = 1.0
 HUNG_WRITE_SECONDS = 3.0
+"""For each sync. A batch that starts a file has several."""
+LONG_SYNC_SECONDS = 1.0
 
 
 class PeerHealth:
@@ -50,6 +53,8 @@ class MonitoredStorage:
         self._submit_times: dict[StorageQueue, float] = {}
         self._retry_times: dict[StorageQueue, float] = {}
         self._healthy_time = 0.0
+        self._log_sync_count = storage.get_log_sync_count()
+        self._sync_started_at = self._long_sync_ended_at = -inf
         self._free_space_time = 0.0
         self._has_free_space = True
         self._last_healthy_time = 0.0
@@ -66,8 +71,12 @@ class MonitoredStorage:
 
     def can_write_log(self) -> bool:
         """Return False while the last log write has failed, or the present one hangs."""
-        now = self._clock.now
-        return "log" not in self._retry_times and now - self._submit_times.get("log", now) < HUNG_WRITE_SECONDS
+        is_hung = self.is_busy("log") and self._clock.now - self._sync_started_at >= HUNG_WRITE_SECONDS
+        return "log" not in self._retry_times and not is_hung
+
+    def has_long_syncs(self) -> bool:
+        """Return whether one has just ended, which a frozen disk's never does."""
+        return self._clock.now < self._long_sync_ended_at + HUNG_WRITE_SECONDS
 
     def is_slow(self) -> bool:
         return self._clock.now < self._healthy_time
@@ -83,9 +92,12 @@ class MonitoredStorage:
 
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         self._submit_times[queue] = self._clock.now
+        if queue == "log":
+            self._sync_started_at = self._clock.now
         self._storage.submit_operations(queue, operations)
 
     def record_completion(self, completion: StorageCompletion) -> None:
+        self._check_syncs()
         del self._submit_times[completion.queue]
         if None in completion.contents:
             self.error_count += 1
@@ -102,8 +114,15 @@ class MonitoredStorage:
         self.corruption_count += 1
         logger.warning("journal data is torn or corrupt", extra={"file_name": file_name, "offset": offset})
 
+    def _check_syncs(self) -> None:
+        if (sync_count := self._storage.get_log_sync_count()) != self._log_sync_count:
+            if LONG_SYNC_SECONDS < self._clock.now - self._sync_started_at < HUNG_WRITE_SECONDS:
+                self._long_sync_ended_at = self._clock.now
+            self._log_sync_count, self._sync_started_at = sync_count, self._clock.now
+
     def check_health(self) -> None:
         now = self._clock.now
+        self._check_syncs()
         if now - self._submit_times.get("log", now) > self._config.journal_slow_write_seconds:
             self._healthy_time = now + STORAGE_FAILURE_SECONDS
         if now >= self._free_space_time:

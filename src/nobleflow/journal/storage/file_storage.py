@@ -5,7 +5,7 @@ import contextlib
 import fcntl
 import os
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -63,6 +63,8 @@ class FileStorage:
         }
         self._completions: deque[Callable[[], None]] = deque()
         self._threads: list[threading.Thread] = []
+        self._sync_counts: Counter[str] = Counter()
+        """By the name of the thread."""
         self._stop_event = threading.Event()
         self._free_bytes = self._measure_free_bytes()
 
@@ -120,6 +122,9 @@ class FileStorage:
 
     def get_free_bytes(self) -> int:
         return self._free_bytes
+
+    def get_log_sync_count(self) -> int:
+        return self._sync_counts["journal-log"]
 
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         self._batches[queue].put(operations)
@@ -194,13 +199,21 @@ class FileStorage:
             raise
         self._close_file(name)
         self._file_descriptors[name] = self._file_descriptors.pop(_TEMPORARY_FILE_NAME)
-        os.fsync(self._directory_fd)
+        self._sync_directory()
 
     def _write_file(self, name: str, offset: int, data: bytes) -> None:
         fd = self._open_file(name)
         written_bytes = 0
         while written_bytes < len(data):
             written_bytes += os.pwrite(fd, memoryview(data)[written_bytes:], offset + written_bytes)
+            self._count_sync()
+
+    def _sync_directory(self) -> None:
+        os.fsync(self._directory_fd)
+        self._count_sync()
+
+    def _count_sync(self) -> None:
+        self._sync_counts[threading.current_thread().name] += 1
 
     def _delete_file(self, name: str) -> None:
         self._close_file(name)
@@ -211,7 +224,7 @@ class FileStorage:
         if name not in self._file_descriptors:
             fd = os.open(name, _OPEN_FLAGS | os.O_CREAT, 0o600, dir_fd=self._directory_fd)
             try:
-                os.fsync(self._directory_fd)
+                self._sync_directory()
             except OSError:
                 os.close(fd)
                 raise

@@ -94,6 +94,9 @@ class Storage(Protocol):
     def get_free_bytes(self) -> int:
         """Return a recent measurement, without waiting for the disk."""
 
+    def get_log_sync_count(self) -> int:
+        """Return a number that grows with each sync of the `log` queue, also within a batch."""
+
     def submit_operations(self, queue: StorageQueue, operations: list[StorageOperation]) -> None:
         """Run `operations` in order, each durable before the next starts, and stop at the first error.
 

@@ -314,6 +314,7 @@ class RouterCore:
             self._congestion.record_frame(
                 sender_id, tick_time.boot_id, tick_time.seconds, self._pauses.read_at, now, tick_time.late_score
             )
+            self._congestion.record_peer_lag(sender_id, tick_time.lag_seconds)
             self._ticks.record_frame(sender_id, tick_time, messages)
         if not shares_replies:
             self._send_messages()
@@ -427,6 +428,7 @@ class RouterCore:
         if self._drain:
             self._drain.advance(now)
         self._deliver_local_messages()
+        self._reader_registry.clear_closed_receipts()
 
     def report_cpu_utilization(self, ratio: float) -> None:
         self._shedder.record_utilization(ratio, self._count_load_readers())
@@ -435,6 +437,10 @@ class RouterCore:
         """`seconds` is the longest wait in the clients' read queue, or 0 if a flood causes it."""
         is_recovering = self._ticks.was_expedited_within(RECOVERY_SECONDS)
         self._has_waiting_resumes = is_recovering and seconds > MAX_RECOVERY_WAIT_SECONDS
+
+    def report_worker_wait(self, seconds: float) -> None:
+        """The same for the workers' read queue. A worker in it may be the one that a stream is searching for."""
+        self._congestion.record_worker_wait(seconds, self._clock.monotonic())
 
     # Operations.
 
@@ -509,6 +515,7 @@ class RouterCore:
             pools={} if is_draining else self._registry.directory.get_local_loads(now),
             is_draining=is_draining,
             has_slow_disk=self.journal.is_storage_slow(),
+            has_long_syncs=self.journal.has_long_syncs(),
         )
 
     def _can_advance_streams(self) -> bool:
@@ -686,12 +693,21 @@ class RouterCore:
             and self.journal.fences.confirmed_at < self._resumed_at - CONFIRMATION_LIFETIME_SECONDS
         )
         if pause is not None:
-            for stream in [stream for stream in self._streams.values() if stream.may_take_tokens]:
+            for stream in [stream for stream in self._list_affected_streams(pause) if stream.may_take_tokens]:
                 if pause is Pause.LONG:
                     stream.verify_readers(now)
                 else:
                     stream.handle_short_pause(now, verifies_remote_readers=pause is Pause.STOPPED)
             self._pauses.restart_measurement()
+
+    def _list_affected_streams(self, pause: Pause) -> Iterable[StreamLeader]:
+        """A late pass must not cost time for each stream, or the next pass would be late too."""
+        if pause is Pause.LONG:
+            return self._streams.values()
+        streams = list(filter(None, map(self._streams.get, self._reader_registry.list_disconnected_receipts())))
+        if pause is Pause.STOPPED:
+            streams += [stream for stream in self._streams.values() if stream.has_remote_reader]
+        return dict.fromkeys(streams)
 
     def _start_verification(self) -> bool:
         if not (grammars := self._leader_context.grammars).stream_count:
@@ -774,6 +790,8 @@ class RouterCore:
         batches = self._forwarder.route_batches(self._outbox.take_batches())
         batches = self._pacer.select_due_batches(batches, self._clock.monotonic())
         for process_id, messages in batches.items():
-            tick_time, late_score = self._ticks.get_tick_time(), self._congestion.get_late_score(process_id)
-            messages.append(TickTime(self._info.boot_id, tick_time, self._ticks.tick_seconds, late_score))
+            delays = self._congestion.get_late_score(process_id), self._congestion.lag_seconds
+            messages.append(
+                TickTime(self._info.boot_id, self._ticks.get_tick_time(), self._ticks.tick_seconds, *delays)
+            )
             self._host.send_messages(process_id, cast("list[PeerMessage]", messages))

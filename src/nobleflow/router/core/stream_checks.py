@@ -24,10 +24,14 @@ class StreamChecks:
                 self._queue.setdefault(stream, None)
 
     def queue_round(self, read_at: float, now: float) -> None:
-        """Call it every STREAM_CHECK_SECONDS. A stream that just journaled a token has a worker and a reader."""
+        """Call it every STREAM_CHECK_SECONDS. A stream that just journaled a token has a worker and a reader.
+
+        Late event loops space out the tokens of all streams, whose checks would make them later still.
+        """
         writers = self._context.writers
         self._round_count += 1
-        streams = writers.list_idle_owners(now - STREAM_CHECK_SECONDS, now)
+        idle_seconds = STREAM_CHECK_SECONDS + 2 * self._context.outbox.max_backlog_seconds
+        streams = writers.list_idle_owners(now - idle_seconds, now)
         if self._round_count % _CHECKS_PER_FULL_ROUND == 0:
             streams += [stream for stream in writers.list_timed_owners() if stream.has_timeouts(now)]
         self._queue.update((stream, read_at) for stream in streams if now >= stream.first_check_at)

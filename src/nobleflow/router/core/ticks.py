@@ -48,6 +48,8 @@ class TickTime(RelayMessage, tag="t"):
     """The sender's. Ticks of different lengths do not coincide, so a receiver waits only if its own is equal."""
     late_score: float = 0.0
     """How often the receiver's frames have lately reached the sender late."""
+    lag_seconds: float = 0.0
+    """How late the sender's event loop has lately been."""
 
 
 class Timers(Protocol):

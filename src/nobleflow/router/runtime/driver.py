@@ -110,7 +110,10 @@ class Driver:
             host=self,
         )
         self.core = guard_methods(core)
-        budget = BatchBudget(lambda: bool(core.journal.list_failing_peers()))
+        budget = BatchBudget(
+            lambda: bool(core.journal.list_failing_peers()),
+            lambda: core.is_in_failover() and core.journal.awaits_takeover(),
+        )
         self.client_connections, self.worker_connections = ConnectionTable(budget), ConnectionTable(budget, self.core)
         self._clocks = self._read_clocks()
         self.read_worker_sockets = self.worker_connections.poll
@@ -144,6 +147,7 @@ class Driver:
             reader_count = self.core.stream_service.count_readers()
             queued_count = 0 if utilization.has_flood else self.client_connections.queued_count
             self.core.report_connection_wait(queued_count and self.client_connections.compute_queue_wait())
+            self.core.report_worker_wait(0.0 if utilization.has_flood else self.worker_connections.compute_queue_wait())
             self.membership.balancer.record_busy_ratio(utilization.busy_ratio, reader_count, queued_count)
 
     def _read_clocks(self) -> CpuClocks:

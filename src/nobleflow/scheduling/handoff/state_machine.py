@@ -17,6 +17,7 @@ from nobleflow.protocol.generation import compute_prefill_work
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.streams import DoneReason, InterruptionReason
 from nobleflow.protocol.timeouts import (
+    MAX_INTERRUPTION_DELAY_SECONDS,
     RENEWAL_INTERVAL_SECONDS,
     REPLACEMENT_TIMEOUT_SECONDS,
     UNDELAYED_SEARCH_SECONDS,
@@ -52,6 +53,7 @@ _MIN_LEAD_SECONDS = 1.0
 """A job that is within its deadline is worth replacing only by one that is this much earlier."""
 _MAX_TIMEOUT_EXTENSION_SECONDS = 2.0
 """After a reader's absence, the worker or the search gets at least that absence or this to answer."""
+_MAX_RETURN_WAIT_SECONDS = MAX_INTERRUPTION_DELAY_SECONDS - 1.5
 _SEARCH_SLACK_SECONDS = 0.2
 """Covers a fast clock, so that an outside observer also measures the full replacement timeout."""
 _MAX_DELAYED_SEARCH_SECONDS = 3 * REPLACEMENT_TIMEOUT_SECONDS
@@ -745,11 +747,22 @@ class Handoff:
         if self._search_seconds <= REPLACEMENT_TIMEOUT_SECONDS + _SEARCH_SLACK_SECONDS:
             return None
         is_delayed = now < self._candidates.delayed_at + UNDELAYED_SEARCH_SECONDS
+        is_delayed |= now < self._context.outbox.worker_waited_at + UNDELAYED_SEARCH_SECONDS
         if is_delayed and self._search_seconds < _MAX_DELAYED_SEARCH_SECONDS:
+            return None
+        if self._wait.seconds < _MAX_RETURN_WAIT_SECONDS and self._may_worker_be_returning(now):
             return None
         # A leader that has lost its quorum steps down only later, and may be cut off from every free worker.
         is_expired = self._search_seconds - self._stream.get_quorum_silence_seconds() > REPLACEMENT_TIMEOUT_SECONDS
         return self._end_search(now) if is_expired else None
+
+    def _may_worker_be_returning(self, now: float) -> bool:
+        """Its report may wait for a late event loop, or it has just reconnected and its tokens are on their way."""
+        if (primary := self._primary) is None:
+            return False
+        is_connected = primary.condition not in ("lost", "detached", "invalid")
+        has_reconnected = is_connected and now < primary.detached_at + UNDELAYED_SEARCH_SECONDS
+        return has_reconnected or self._context.outbox.max_backlog_seconds > 0
 
     def _awaits_lent_slot(self) -> bool:
         """A stream whose slot was lent out must not be interrupted for that, so it waits for the next free one."""

@@ -472,6 +472,10 @@ class StreamLeader:
         """Otherwise it must first verify a new reader, so a pause of this process does not concern it."""
         return self._phase is Phase.JOURNALING or not self._subscriptions.is_empty
 
+    @property
+    def has_remote_reader(self) -> bool:
+        return self._subscriptions.has_leases
+
     def handle_short_pause(self, now: float, *, verifies_remote_readers: bool) -> None:
         """Verify the readers if one may have left unnoticed. A local one whose connection is open keeps its tokens."""
         subscriptions, next_offset = self._subscriptions, self._writer.row.next_offset

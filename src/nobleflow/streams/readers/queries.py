@@ -16,7 +16,7 @@ from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
 from nobleflow.protocol.ledger import ClusterMetadata
 from nobleflow.protocol.streams import StreamSummary
-from nobleflow.protocol.timeouts import LEDGER_WAIT_SECONDS, SEARCH_TIMEOUT_SECONDS, START_TIMEOUT_SECONDS
+from nobleflow.protocol.timeouts import LEDGER_WAIT_SECONDS, START_TIMEOUT_SECONDS
 from nobleflow.streams.messages import NOT_FOUND_MESSAGE, Query, QueryResult
 from nobleflow.streams.readers.deletion_lookups import DeletionLookups
 from nobleflow.streams.readers.reader import ReaderContext
@@ -37,6 +37,7 @@ class _PendingQuery:
     retry_at: float
     checks_deletion: bool
     awaits_lookup: bool = False
+    attempt_count: int = 0
     answer: tuple[StreamSummary, ProcessId] | None = None
     """From a copy of the ended stream. It waits for the lookup, or for the leader's answer to an internal query."""
 
@@ -67,8 +68,8 @@ class QueryTable:
     ) -> None:
         """Call back with None if the stream was not deleted before this call.
 
-        The ledger is asked if `leader_id` is None, as for an ended stream, or if the leader is busy with a takeover or
-        commits slowly. If the first answer is late, the segment's members are asked too.
+        The ledger is asked if `leader_id` is None, as for an ended stream, or if the leader is busy with a takeover,
+        has a backlog or commits slowly. If the first answer is late, the segment's members are asked too.
         """
         message = Query(receipt, next(self.request_ids), wallet_id, cancels=False)
         query = self._add_query(
@@ -80,7 +81,8 @@ class QueryTable:
             self._start_lookup(query)
             return
         query.retry_at = query.started_at + HINTED_ANSWER_SECONDS
-        if self._outbox.leader_hints.is_busy(leader_id, query.started_at) or self._outbox.expects_slow_commits:
+        is_busy = self._outbox.leader_hints.is_busy(leader_id, query.started_at)
+        if is_busy or self._outbox.expects_slow_commits or self._outbox.get_backlog_seconds([leader_id]):
             self._start_lookup(query)
         else:
             self._outbox.send(leader_id, message)
@@ -105,14 +107,15 @@ class QueryTable:
             query.callback(outcome, source_id)
 
     def check_timeouts(self, now: float) -> None:
-        search_seconds = min(SEARCH_TIMEOUT_SECONDS * self._outbox.max_timeout_factor, _MAX_QUERY_SECONDS)
+        search_seconds = min(self._outbox.compute_search_timeout(self._outbox.max_timeout_factor), _MAX_QUERY_SECONDS)
+        retry_time = now - 2 * self._outbox.max_backlog_seconds  # An answer also waits for a commit.
         if self._outbox.expects_slow_commits:  # A leader confirms its leadership by a commit.
             search_seconds = _MAX_QUERY_SECONDS
         for query in list(self._queries.values()):
             needs_ledger = query.awaits_lookup or query.message.deletes
             if now > query.started_at + (max(search_seconds, LEDGER_WAIT_SECONDS) if needs_ledger else search_seconds):
                 self.finish_query(query.message.request_id, *self._get_outcome_at_timeout(query))
-            elif now >= query.retry_at and not (query.answer and _has_settlement(query.answer[0])):
+            elif retry_time >= query.retry_at and not (query.answer and _has_settlement(query.answer[0])):
                 self._context.reachability.watch_members(query.message.receipt)
                 self._ask_members(query, now)
 
@@ -151,8 +154,15 @@ class QueryTable:
         return self._context.build_unavailable_error(query.message.receipt, reason), self._outbox.local_id
 
     def _ask_members(self, query: _PendingQuery, now: float) -> None:
+        message = query.message
         query.retry_at = now + _RETRY_SECONDS * self._outbox.timeout_factor
-        self._outbox.send_to_members(query.message.receipt, query.message)
+        if message.includes_prompt and message.wallet_id is not None:
+            # Each member would send the whole prompt, so they are asked in turn.
+            member_ids = self._outbox.find_members(message.receipt)
+            query.attempt_count += 1
+            self._outbox.send(member_ids[(message.request_id + query.attempt_count) % len(member_ids)], message)
+        else:
+            self._outbox.send_to_members(message.receipt, message)
 
 
 def _has_settlement(summary: StreamSummary) -> bool:

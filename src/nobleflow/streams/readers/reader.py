@@ -14,7 +14,6 @@ from nobleflow.dataplane.readers import ReaderTable, TokenOutput
 from nobleflow.protocol.clock import Clock
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import ProcessId
-from nobleflow.protocol.timeouts import SEARCH_TIMEOUT_SECONDS
 from nobleflow.streams.interface import StreamSink
 from nobleflow.streams.messages import (
     MAX_READERS_PER_RECEIPT,
@@ -54,6 +53,8 @@ class ReaderContext:
     """By reader id: the cancelling closes that no leader has confirmed."""
     lost_answers: LostAnswers
     shares: ReaderShares = field(default_factory=ReaderShares)
+    closed_receipts: set[str] = field(default_factory=set)
+    """Of the closed readers whose `Unsubscribe` may still be queued for this process."""
 
     def find_exceeded_limit(self, receipt: str) -> str | None:
         counts = self.reader_counts
@@ -125,6 +126,9 @@ class Reader:
     @property
     def _next_offset(self) -> int:
         return self._output.row.next_offset
+
+    def get_receipt(self) -> str:
+        return self._receipt
 
     def get_start_deadline(self) -> float:
         return self._context.start_deadlines[self]
@@ -380,7 +384,8 @@ class Reader:
 
     def renew_lease(self, now: float) -> None:
         assert self.lease is not None
-        timeout_seconds = SEARCH_TIMEOUT_SECONDS * self._context.outbox.get_member_timeout_factor(self.lease.segment_id)
+        outbox = self._context.outbox
+        timeout_seconds = outbox.compute_search_timeout(outbox.get_member_timeout_factor(self.lease.segment_id))
         if self.lease.get_search_seconds(now) > timeout_seconds or (self._is_cut_off() and self.is_started):
             self._send_to_other_router()
         elif not self._context.leases.skip_renewal(self.lease, now):
@@ -427,6 +432,7 @@ class Reader:
 
     def _unregister(self) -> None:
         if self._receipt and not self.is_closed:
+            self._context.closed_receipts.add(self._receipt)
             self._context.reader_counts[self._receipt] -= 1
             if self._context.reader_counts[self._receipt] == 0:
                 del self._context.reader_counts[self._receipt]

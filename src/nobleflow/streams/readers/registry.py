@@ -68,6 +68,7 @@ class ReaderRegistry:
         )
         self.shares = self._context.shares
         self.queries = QueryTable(self._context, ledger, random)
+        self.list_disconnected_readers: Callable[[], list[int]] = list
         self._next_silence_check_at = 0.0
         self._cut_link_ids: set[ProcessId] = set()
 
@@ -105,6 +106,15 @@ class ReaderRegistry:
                 reader.handle_leaderless_member()
         elif isinstance(message, ReleaseReader):
             self._context.pending_closes.pop(message.reader_id, None)
+
+    def list_disconnected_receipts(self) -> list[str]:
+        """Return the streams whose leader in this process may not know yet that a reader's client has left."""
+        readers = filter(None, map(self.readers.get, self.list_disconnected_readers()))
+        return sorted({*self._context.closed_receipts, *(reader.get_receipt() for reader in readers)})
+
+    def clear_closed_receipts(self) -> None:
+        """Call it when all local messages have been delivered."""
+        self._context.closed_receipts.clear()
 
     def request_backlogs(self) -> None:
         """Call it after each `request_replay`."""
