@@ -9,7 +9,7 @@ from msgspec import Struct
 from nobleflow.dataplane.token_store import ENDED_EPOCH, TokenStore
 from nobleflow.journal.storage.overwriting import ERASURE_MARK, is_overwritten
 from nobleflow.protocol.audits import Evidence
-from nobleflow.protocol.streams import Assignment, StreamEnd, StreamInfo, StreamSummary
+from nobleflow.protocol.streams import Assignment, Stall, StreamEnd, StreamInfo, StreamSummary
 from nobleflow.streams.leader.stalls import describe_longest_stall, measure_first_token, record_reader_departure
 from nobleflow.streams.old_formats import convert_old_request, convert_stored_tokens
 from nobleflow.streams.records import (
@@ -80,6 +80,7 @@ class StreamState:
         "accepted_at",
         "assignments",
         "cached_token_count",
+        "credit_wait_offsets",
         "end",
         "epoch",
         "epoch_known_at",
@@ -112,6 +113,8 @@ class StreamState:
         self.accepted_at = 0.0
         self.reserved_token_count = 0
         """As in the last EXTEND, or else in ACCEPT."""
+        self.credit_wait_offsets: tuple[int, ...] = ()
+        """The last offset at which an EXTEND found the reservation used up, and the longest stall's if it did too."""
         self.is_acknowledged = self.is_closed_by_caller = self._is_resumed = False
         self.lacks_receipt = self.is_undelivered = False
         """As in the last UNREAD, and in END."""
@@ -167,7 +170,7 @@ class StreamState:
         assert self.info is not None, f"receipt={self.opening.receipt} is not accepted"
         summary = StreamSummary(self.info, list(self.assignments), self.token_count, self.end, is_settled=False)
         summary.first_token_seconds = measure_first_token(self.token_log.row, self.accepted_at)
-        summary.longest_stall = describe_longest_stall(self.token_log.row, self.assignments)
+        summary.longest_stall = self.describe_longest_stall()
         summary.is_payment_withheld, summary.reserved_token_count = self.is_payee_revoked, self.reserved_token_count
         if settlement:
             summary.is_settled, summary.is_settlement_refused = not settlement.is_refused, settlement.is_refused
@@ -237,6 +240,13 @@ class StreamState:
         else:
             self._apply_repeatable_record(record)
 
+    def describe_longest_stall(self) -> Stall | None:
+        is_partly_reserved = self.info is not None and 0 < self.reserved_token_count < self.info.max_tokens
+        offsets = (
+            (*self.credit_wait_offsets, self.reserved_token_count) if is_partly_reserved else self.credit_wait_offsets
+        )
+        return describe_longest_stall(self.token_log.row, self.assignments, offsets)
+
     def replay_history(self, history: list[tuple[int, Transition]]) -> None:
         """Rebuild a new state whose `token_log` already holds all tokens."""
         token_count = self.token_count
@@ -259,6 +269,9 @@ class StreamState:
         elif type(record) is Buffer:
             self.is_non_streaming = True
         elif type(record) is Extend:
+            if self.token_count == self.reserved_token_count:
+                kept_offsets = {self.token_log.row.stall_offset}.intersection(self.credit_wait_offsets)
+                self.credit_wait_offsets = (*kept_offsets, self.token_count)
             self.reserved_token_count = record.reserved_token_count
         else:
             self.is_acknowledged = True

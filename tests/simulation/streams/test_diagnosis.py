@@ -93,3 +93,49 @@ def test_many_handoffs_fit_the_ledgers_limit_and_are_counted():
     diagnosis = decode_diagnosis(data)
     assert len(data) <= MAX_DIAGNOSIS_BYTES
     assert diagnosis.handoff_count == 5000 and len(diagnosis.handoffs) >= 20
+
+
+@pytest.mark.parametrize("scenario", ["extended", "restored", "disconnected"])
+def test_wait_for_credits_is_not_blamed_on_the_worker(scenario):
+    cluster = SimulatedCluster()
+    cluster.ledger.create_wallet("small", 1000)
+    cluster.start(4)
+    leader, follower, _ = cluster.routers
+    blocker = cluster.open_stream(router=leader, wallet_id="small", max_tokens=990, answer_length=400)
+    cluster.run_until(lambda: blocker.token_times)
+    client = cluster.open_stream(router=leader, wallet_id="small", max_tokens=None, answer_length=500)
+    cluster.run_until(lambda: len(client.token_ids) == 10)
+    cluster.advance_time(2)
+    if scenario == "disconnected":
+        client.disconnect()
+        cluster.advance_time(1)
+        stall = cluster.query_stream(client.receipt).longest_stall
+    elif scenario == "restored":
+        cluster.run_until(lambda: cluster.ledger.get_record(blocker.receipt).state == "settled", 60)
+        cluster.run_until(lambda: len(client.token_ids) > 480, 60)
+        cluster.ledger.outage_started_at = cluster.events.now  # The stream stays unsettled, and so in the snapshot.
+        cluster.advance_time(5)
+        table = follower.processes[0].core._table
+        [segment] = table.segments.values()
+        table.restore_snapshot(segment.segment_id, table.build_snapshot(segment.segment_id))
+        [stream] = [stream for stream in segment.streams.values() if stream.opening.receipt == client.receipt]
+        stall = stream.describe_longest_stall()
+    else:
+        stall = wait_for_diagnosis(cluster, client).longest_stall
+
+    assert (stall.offset, stall.cause) == (10, "credit_wait") and stall.seconds > 1.9
+
+
+def test_slow_worker_is_blamed_where_a_reservation_was_extended_in_time():
+    cluster = SimulatedCluster()
+    cluster.ledger.create_wallet("small", 1000)
+    cluster.start(1)
+    client = cluster.open_stream(wallet_id="small", max_tokens=None, answer_length=900)
+    cluster.run_until(lambda: client.token_ids)
+    first_count = cluster.query_stream(client.receipt).reserved_token_count
+    cluster.run_until(lambda: len(client.token_ids) > first_count, 60)
+    cluster.workers[0].pause()
+    cluster.advance_time(0.4)
+    cluster.workers[0].wake()
+
+    assert first_count < 900 and wait_for_diagnosis(cluster, client).longest_stall.cause == "worker_delay"

@@ -1,7 +1,6 @@
 """An ended stream's diagnosis. It follows from the committed records alone, so any leader builds the same."""
 
 from nobleflow.protocol.diagnosis import MIN_STALL_SECONDS, StoredDiagnosis, convert_to_milliseconds, encode_diagnosis
-from nobleflow.streams.leader.stalls import describe_longest_stall
 from nobleflow.streams.records import Accept, End, Unread
 from nobleflow.streams.state import StreamState
 
@@ -21,7 +20,7 @@ def build_diagnosis(state: StreamState) -> bytes:
         convert_to_milliseconds(end.ended_at - first_token_at),
         has_lost_reader=any(type(record) is Unread for _, record in state.history),
     )
-    if log.stall_seconds >= MIN_STALL_SECONDS and (stall := describe_longest_stall(log, state.assignments)):
+    if log.stall_seconds >= MIN_STALL_SECONDS and (stall := state.describe_longest_stall()):
         stored.longest_stall = convert_to_milliseconds(stall.seconds), stall.offset, stall.cause
     if state.epoch > 1:
         stored.handoffs = tuple(

@@ -26,12 +26,15 @@ def measure_first_token(log: LogRow, accepted_at: float) -> float | None:
     return max(0.0, log.first_token_at - accepted_at) if accepted_at and log.first_token_at else None
 
 
-def describe_longest_stall(log: LogRow, assignments: Sequence[Assignment]) -> Stall | None:
+def describe_longest_stall(
+    log: LogRow, assignments: Sequence[Assignment], credit_wait_offsets: Sequence[int]
+) -> Stall | None:
     if not log.stall_seconds:
         return None
     stall = Stall(log.stall_seconds, log.stall_started_at, log.stall_offset, _CAUSE_NAMES[log.stall_cause])
-    for assignment in assignments[1:]:
-        if assignment.start_offset == stall.offset and log.stall_cause <= StallCause.LEADER_STALL:
-            stall.cause = f"handoff_{assignment.cause}"
-            break
+    if log.stall_cause <= StallCause.LEADER_STALL:
+        causes = (f"handoff_{item.cause}" for item in assignments[1:] if item.start_offset == stall.offset)
+        stall.cause = next(causes, stall.cause)
+    if stall.offset in credit_wait_offsets:  # No worker or router could have ended the stall earlier.
+        stall.cause = "credit_wait"
     return stall

@@ -32,6 +32,7 @@ class _StreamSnapshot(msgspec.Struct, array_like=True, gc=False):
     text_lines: bytes
     token_ids: bytes
     timing: tuple[int | float, ...]
+    credit_wait_offsets: tuple[int, ...] = ()
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -46,7 +47,12 @@ def build_parts(intents: Mapping[int, Intent], streams: Mapping[int, StreamState
             request, token_log = stream.opening.request, stream.token_log
             opening = replace(stream.opening, request=replace(request, generation_request=b""))
             snapshot = _StreamSnapshot(
-                opening, stream.history, token_log.text_lines, token_log.encode_token_ids(), _get_timing(token_log.row)
+                opening,
+                stream.history,
+                token_log.text_lines,
+                token_log.encode_token_ids(),
+                _get_timing(token_log.row),
+                stream.credit_wait_offsets,
             )
             parts += _encode(snapshot), request.generation_request
     return parts
@@ -69,6 +75,7 @@ def restore_parts(parts: Sequence[bytes], segment: SegmentObserver) -> None:
         stream = segment.add_stream(snapshot.opening)
         stream.token_log.append_stored_tokens(snapshot.text_lines, snapshot.token_ids)
         stream.replay_history(snapshot.history)
+        stream.credit_wait_offsets = snapshot.credit_wait_offsets
         segment.handle_assignment(stream)
         for name, value in zip(_TIMING_FIELDS, snapshot.timing, strict=False):
             setattr(stream.token_log.row, name, value)
