@@ -21,10 +21,10 @@ outage flood the routers as they return.
 
 At most 16 repeats of a process run at once, and in JavaScript all share one backoff. [The first version](bugs/reports-6-repeats-exhaust-the-caller.md) had neither.
 
-**A JavaScript stream has no `close`.** After a failed read it may be read again, so it is reported only at an abort, at its garbage collection, or at the
-program's end. The first attempt at the second never fired: the report kept its attempts, and the stack of an aborted attempt's reason refers to the stream.
+**A JavaScript stream has no `close`.** After a failed read it may be read again, so it is reported only at an abort, at its garbage collection, at the
+program's end, or [after 30 s](bugs/callers-6-dropped-stream-is-not-reported.md). The first attempt at the second never fired: the report kept its attempts, and the stack of an aborted attempt's reason refers to the stream.
 It now keeps only their outcomes. A stream with the application's own key and `attemptIndex` is reported only at an abort during a read, because
 the web page continues such a request in a new stream.
 
 **What remains.** A program that ends during the outage loses its report. So does one that is killed. The reports of an outage share the exit's 1 s, so with 0.15 s for a connection only about 100 are sent. At a Python program's exit, only the open streams
-that the main thread read last are reported, since another thread may still be reading its own.
+that the main thread read last are reported, since another thread may still be reading its own. That happens [after the other threads have ended](bugs/reports-7-exit-cancels-another-threads-stream.md).

@@ -1,6 +1,6 @@
 // A fetch for OpenAI clients whose requests continue on another router when theirs fails. See docs/openai.md.
 
-import { createRouterPool, Failover, generateKey, HedgedReader, isFinalReportStatus, RESPONSE_TIMEOUT_MS, runAfterDelayOrAtExit, sendCloseReport } from "./nobleflow.js";
+import { createRouterPool, Failover, generateKey, HedgedReader, isFinalReportStatus, readBodyText, runAfterDelayOrAtExit, sendCloseReport } from "./nobleflow.js";
 
 // A request that does not stream is silent until its end, like a paused router. After this it also goes elsewhere.
 const WHOLE_ANSWER_HEDGE_MS = 10000;
@@ -137,7 +137,7 @@ class Call {
     for (;;) {
       try {
         const response = await (this.#awaitsWholeAnswer
-          ? this.#reader.readWithoutKeepalives(WHOLE_ANSWER_HEDGE_MS)
+          ? this.#reader.readWithoutKeepalives(WHOLE_ANSWER_HEDGE_MS, this.#probeRouter)
           : this.#reader.read(this.#failover.hedgeAfterMs));
         this.#failover.recordProgress();
         this.#isStreaming = isEventStream(response);
@@ -146,6 +146,8 @@ class Call {
       } catch (error) {
         if (error instanceof RefusalError) {
           this.#failover.recordProgress();
+          // The SDK's retry is a new call, which then starts at another router.
+          if (error.errorCode === "overloaded") this.#pool.overloadTimes.set(this.#failover.routerUrl, performance.now());
           return error.response;
         }
         await this.#handleFailure(error);
@@ -173,6 +175,13 @@ class Call {
     const init = { ...this.#init, method, headers, body };
     const countFinalError = () => this.#finalErrorCount++;
     return new Attempt(this.#pool, url, init, timeoutMs, this.#isStreaming, countFinalError, this.#hidesEarlierOutcome);
+  };
+
+  /** A router answers it without the ledger or a quorum, also behind a load balancer. */
+  #probeRouter = async (routerUrl, signal) => {
+    const response = await this.#pool.fetch(`${routerUrl}/v1/models`, { ...this.#init, method: "GET", headers: this.#headers, body: null, signal });
+    await response.text();
+    if (response.status >= 500) throw new TypeError(`routerUrl=${routerUrl} answered with status=${response.status}`);
   };
 
   /**
@@ -261,7 +270,10 @@ class Call {
 
   /** Any attempt without a final error status may have started a stream. */
   #reportCloseByKey(isExiting = false) {
-    if (this.#cancelsOnClose && this.#attemptCount > this.#finalErrorCount) this.#sendReport("/v1/streams/close", isExiting);
+    if (!this.#cancelsOnClose || this.#attemptCount <= this.#finalErrorCount) return;
+    // It makes the report final. A retry of the SDK may have failed without an attempt that would have set it.
+    this.#headers.set("Nobleflow-Attempt", this.#attemptCount - 1);
+    this.#sendReport("/v1/streams/close", isExiting);
   }
 
   /**
@@ -317,7 +329,7 @@ class Attempt {
     const response = await this.#waitFor(request, timeoutMs);
     if (!isEventStream(response)) {
       const { status, headers } = response;
-      const body = await this.#waitFor(response.text(), RESPONSE_TIMEOUT_MS);
+      const body = await readBodyText(response, this.#waitFor.bind(this));
       const isRetryable = (status >= 500 && headers.get("X-Should-Retry") !== "false") || (isResuming && status === 429);
       const message = `status=${status} with body=${body.slice(0, 400)}`;
       const { code, router_urls: routerUrls } = parseFields(body)?.error ?? {};
@@ -330,7 +342,7 @@ class Attempt {
       const result = new Response(body || null, response);
       // The final 5xx of a whole answer is the stream's result, which every attempt would get.
       const isRefusal = status >= 400 && (status < 500 || timeoutMs !== null);
-      if (isResuming || isRefusal) throw Object.assign(new RefusalError(message), { status, response: result });
+      if (isResuming || isRefusal) throw Object.assign(new RefusalError(message), { status, errorCode: code, response: result });
       return result;
     }
     yield response;

@@ -1,6 +1,6 @@
 # reports-7: the end of the main thread cancels a stream that it has handed to another thread
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes for release 0.7.0 (run by a model), before that release.
 
@@ -10,8 +10,12 @@ Status: open
 **Cause.** [The report at the exit](../close-report-delivery.md) runs before other threads are joined, and knows only which thread read the stream
 last.
 
-**Fix.** None was built. A plain `atexit` handler runs after the executor that resolves host names has stopped. Joining the other threads first can
-deadlock with one that joins the main thread. The report stays, because without it callers paid for text that they never got.
+**Fix.** If the exit still waits for other threads, a new thread joins them and reports afterwards. It exists only if such a request is open, and waits at most 5 minutes.
+The clients' loops also resolve host names without the executor once that has stopped. Before, any thread that outlived the main one lost that ability.
+On real routers, a thread that read its stream 12 s after the main thread's end got the answer.
 
-**Test.** Expected to fail: `test_reports_7_end_of_the_main_thread_spares_a_stream_that_another_thread_holds` in
-`tests/known_issues/test_client_connection_issues.py`.
+**Rejected options.** A child of `multiprocessing` runs no `atexit` handler. Joining in the main thread deadlocks with a thread that joins the main one.
+
+**Test.** `test_stream_that_another_thread_may_hold_is_reported_only_after_that_thread` in `tests/unit/client/test_report_delivery.py`.
+
+**Cost.** After the main thread's end, a lookup of a host name blocks that client's loop.

@@ -89,6 +89,7 @@ class AsyncClient:
             request_body=body,
             idempotency_key=idempotency_key,
             close_reports=self._close_reports,
+            is_background=bool(request.get("background")),
         )
         self._streams.add(stream)
         return stream

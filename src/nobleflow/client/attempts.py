@@ -48,15 +48,14 @@ class _NativeAttempt(ABC, Generic[ValueT]):
 
     async def read(self) -> ValueT:
         response = self._response or await self._send_request()
-        async with asyncio.timeout(self._request.read_timeout_seconds):
-            if response.status not in self._SUCCESS_STATUSES:
-                error = _parse_error(response.status, await response.read())
-                retry_after = response.headers.get("Retry-After", "")
-                error.retry_after_seconds = int(retry_after[:9]) if retry_after.isdecimal() else 0
-                is_shed = error.code == REDIRECT_CODE or error.message == LEDGER_OVERLOAD_MESSAGE
-                self.is_rejected = error.status < 500 or is_shed
-                raise error
-            return await self._read_body(response)
+        if response.status not in self._SUCCESS_STATUSES:
+            error = _parse_error(response.status, await self._read_document(response))
+            retry_after = response.headers.get("Retry-After", "")
+            error.retry_after_seconds = int(retry_after[:9]) if retry_after.isdecimal() else 0
+            is_shed = error.code == REDIRECT_CODE or error.message == LEDGER_OVERLOAD_MESSAGE
+            self.is_rejected = error.status < 500 or is_shed
+            raise error
+        return await self._read_body(response)
 
     async def aclose(self) -> None:
         if self._response is not None:
@@ -64,6 +63,17 @@ class _NativeAttempt(ABC, Generic[ValueT]):
 
     @abstractmethod
     async def _read_body(self, response: aiohttp.ClientResponse) -> ValueT: ...
+
+    async def _read_chunk(self, response: aiohttp.ClientResponse) -> bytes:
+        """Return b"" at the end. The timeout applies to each chunk, so a slow download continues."""
+        async with asyncio.timeout(self._request.read_timeout_seconds):
+            return await response.content.readany()
+
+    async def _read_document(self, response: aiohttp.ClientResponse) -> bytes:
+        chunks = []
+        while chunk := await self._read_chunk(response):
+            chunks.append(chunk)
+        return b"".join(chunks)
 
     async def _send_request(self) -> aiohttp.ClientResponse:
         request, url = self._request, self._router_url + self._request.path
@@ -78,7 +88,7 @@ class DocumentAttempt(_NativeAttempt[bytes]):
     _SUCCESS_STATUSES = (200, 204)
 
     async def _read_body(self, response: aiohttp.ClientResponse) -> bytes:
-        return await response.read()
+        return await self._read_document(response)
 
 
 class EventAttempt(_NativeAttempt[list[tuple[bytes, bytes]]]):
@@ -89,7 +99,7 @@ class EventAttempt(_NativeAttempt[list[tuple[bytes, bytes]]]):
         self._parser = EventParser()
 
     async def _read_body(self, response: aiohttp.ClientResponse) -> list[tuple[bytes, bytes]]:
-        if data := await response.content.readany():
+        if data := await self._read_chunk(response):
             return self._parser.parse_events(data)
         raise ConnectionResetError("the response ended without an end marker")
 

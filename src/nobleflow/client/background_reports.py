@@ -94,16 +94,21 @@ exit_callbacks: list[Callable[[], None]] = []
 
 @cache
 def register_exit_handler(pid: int) -> None:
-    # The handlers of `atexit` run after the shutdown of the executor that resolves host names.
+    # A child of `multiprocessing` does not run the handlers of `atexit`.
     with contextlib.suppress(RuntimeError):  # The main thread has already ended.
         import concurrent.futures.thread  # noqa: F401  Its exit handler must be registered first.
 
         getattr(threading, "_register_atexit", atexit.register)(_finish_reports_at_exit, pid)
 
 
+def finish_process_reports() -> None:
+    """Block like `finish_reports`, for all reports of this process."""
+    if reports := get_unfinished_reports(pid := os.getpid()).copy():
+        start_shared_thread(pid).run_cleanup(finish_reports(reports))
+
+
 def _finish_reports_at_exit(pid: int) -> None:
     if pid == os.getpid():
         for callback in exit_callbacks:
             callback()
-        if reports := get_unfinished_reports(pid).copy():
-            start_shared_thread(pid).run_cleanup(finish_reports(reports))
+        finish_process_reports()

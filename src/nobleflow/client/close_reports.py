@@ -3,12 +3,20 @@
 import os
 import ssl
 import threading
+import time
 import weakref
 from dataclasses import dataclass, field
 from functools import partial
 
 from nobleflow.client.attempts import EventAttempt, Request, create_session, fetch_document
-from nobleflow.client.background_reports import BackgroundReport, exit_callbacks, finish_reports, register_exit_handler
+from nobleflow.client.background_reports import (
+    REPORT_TIMEOUT_SECONDS,
+    BackgroundReport,
+    exit_callbacks,
+    finish_process_reports,
+    finish_reports,
+    register_exit_handler,
+)
 from nobleflow.client.errors import ApiError, ClusterUnreachableError
 from nobleflow.client.failover import RouterPool
 
@@ -53,11 +61,10 @@ class CloseReports:
             self.start_report(key)
         await finish_reports(set(self._reports))
 
-    def start_main_thread_reports(self) -> None:
+    def list_main_thread_keys(self) -> list[str]:
         """A thread that outlives the main one may still read its stream."""
-        for key, request in self._requests.copy().items():
-            if request.reading_thread_id == threading.main_thread().ident:
-                self.start_report(key)
+        main_thread_id = threading.main_thread().ident
+        return [key for key, request in self._requests.copy().items() if request.reading_thread_id == main_thread_id]
 
     async def _send_report(self, key: str) -> bool:
         """Try each router once. Return whether one has given a final answer."""
@@ -75,8 +82,33 @@ class CloseReports:
 
 
 def _start_reports_at_exit() -> None:
+    """The main thread may have handed a stream to another, and must not join one that waits for its end."""
+    if not _list_other_threads():
+        _start_main_thread_reports()
+    elif any(close_reports.list_main_thread_keys() for close_reports in list(_instances)):
+        threading.Thread(target=_report_after_other_threads, name="nobleflow-exit", daemon=False).start()
+
+
+def _report_after_other_threads() -> None:
+    deadline = time.monotonic() + REPORT_TIMEOUT_SECONDS
+    while threads := _list_other_threads():
+        if time.monotonic() >= deadline:
+            return
+        threads[0].join(deadline - time.monotonic())
+    _start_main_thread_reports()
+    finish_process_reports()
+
+
+def _start_main_thread_reports() -> None:
     for close_reports in list(_instances):
-        close_reports.start_main_thread_reports()
+        for key in close_reports.list_main_thread_keys():
+            close_reports.start_report(key)
+
+
+def _list_other_threads() -> list[threading.Thread]:
+    """Return those for which the program's exit waits."""
+    threads = set(threading.enumerate()) - {threading.main_thread(), threading.current_thread()}
+    return [thread for thread in threads if thread.is_alive() and not thread.daemon]
 
 
 exit_callbacks.append(_start_reports_at_exit)

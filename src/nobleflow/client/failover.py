@@ -38,6 +38,8 @@ _MIN_UNAVAILABLE_BACKOFF_SECONDS = 0.2
 _MIN_OVERLOAD_BACKOFF_SECONDS = 1.0
 _MAX_REFUSAL_BACKOFF_SECONDS = 4.0
 _RETRY_AFTER_SPREAD = 1.25
+_OVERLOAD_AVOIDANCE_SECONDS = 10.0
+"""An SDK waits at most 8 s before it repeats a call, unless Retry-After asks for more."""
 
 
 class RouterPool:
@@ -68,6 +70,17 @@ class RouterPool:
         """The router that answered last. Without `key_hashing`, new operations start there."""
         self.hedge_budget: float = MAX_HEDGE_BUDGET
         """A hedge that does not win costs 1, and none starts below 1. See journal/router-stalls.md."""
+        self._overload_times: dict[str, float] = {}
+
+    def record_overload(self, url: str) -> None:
+        """The caller gets that router's 429 `overloaded`, and may repeat its request as a new operation."""
+        self._overload_times[url] = time.monotonic()
+
+    def skip_overloaded_routers(self, url: str) -> str:
+        """Return the first router from `url` on without a recent overload, or else the one with the earliest."""
+        urls, expired_at = self.urls, time.monotonic() - _OVERLOAD_AVOIDANCE_SECONDS
+        ordered_urls = [*urls[urls.index(url) :], *urls]
+        return min(ordered_urls, key=lambda other_url: max(self._overload_times.get(other_url, expired_at), expired_at))
 
 
 class Failover:
@@ -81,6 +94,8 @@ class Failover:
         if pool.key_hashing:
             urls = pool.key_hashing.select_router(api_key or pool.api_key, starts_stream=body_bytes > 0)
             self._hashed_url, self.router_url = urls
+        if body_bytes:
+            self.router_url = pool.skip_overloaded_routers(self.router_url)
         self._expected_url = self.router_url
         self.suggested_urls: Sequence[str] = ()
         """The routers that the last answer named. Only configured ones are used."""
@@ -135,8 +150,14 @@ class Failover:
         self._failed_urls.clear()
         self._round_count, self._first_failure_time = 0, None
 
+    def give_up(self) -> None:
+        """The current wait has itself failed on every router, and for the retry timeout."""
+        self._has_given_up = True
+
     def select_next_router(self, status: int = 0, retry_after_seconds: int = 0) -> float | None:
         """Return the delay before the next attempt, or None after the retry timeout. `status` is the failed one's."""
+        if self._has_given_up:
+            return None
         now = self._last_failure_time = time.monotonic()
         if self._first_failure_time is None:
             # The silence before the failure counts, but a suspension of this machine must not use up the timeout.

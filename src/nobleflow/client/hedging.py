@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any, Generic, Protocol, TypeVar
 
 from nobleflow.client.errors import ApiError
-from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, Failover
+from nobleflow.client.failover import HEDGE_INTERVAL_SECONDS, RESPONSE_TIMEOUT_SECONDS, Failover
 
 ValueT = TypeVar("ValueT")
 ValueT_co = TypeVar("ValueT_co", covariant=True)
@@ -63,6 +63,8 @@ class _Read(Generic[ValueT]):
 
 
 _HedgeSender = Callable[[_Read[ValueT]], Awaitable[None]]
+RouterProbe = Callable[[str, float], Coroutine[Any, Any, None]]
+"""Takes a router's URL and a timeout in seconds. It raises an attempt's error unless that router answers."""
 
 
 class HedgedReader(Generic[ValueT]):
@@ -88,9 +90,12 @@ class HedgedReader(Generic[ValueT]):
         """Return the first value that arrives. After `hedge_after_seconds`, also ask the other routers in turn."""
         return await self._read(partial(self._send_hedges, hedge_after_seconds), partial(self._send_hedges, None))
 
-    async def read_without_keepalives(self, interval_seconds: float) -> ValueT:
-        """Silence proves nothing here, so the first attempt stays open while a second visits the others in turn."""
-        rotate_hedges = partial(self._rotate_hedges, interval_seconds)
+    async def read_without_keepalives(self, interval_seconds: float, probe_router: RouterProbe) -> ValueT:
+        """Silence proves nothing here, so the first attempt stays open while a second visits the others in turn.
+
+        The read fails once those attempts, and the probes of the silent routers, have failed for the retry timeout.
+        """
+        rotate_hedges = partial(self._rotate_hedges, interval_seconds, probe_router)
         return await self._read(rotate_hedges, rotate_hedges)
 
     def start_closing(self) -> Awaitable[object]:
@@ -135,12 +140,15 @@ class HedgedReader(Generic[ValueT]):
         if self._failover.hedged_urls:  # Otherwise any open attempt is that of a move.
             await self._discard_hedges(self._hedges)
 
-    async def _rotate_hedges(self, interval_seconds: float, read: _Read[ValueT]) -> None:
+    async def _rotate_hedges(self, min_interval_seconds: float, probe_router: RouterProbe, read: _Read[ValueT]) -> None:
+        interval_seconds = min_interval_seconds
         next_round_at = time.monotonic() + interval_seconds
         overloaded_since: float | None = None
+        failing_since: float | None = None
         while not (await asyncio.wait([read.task], timeout=next_round_at - time.monotonic()))[0]:
             next_round_at = time.monotonic() + interval_seconds
             self._failover.forget_failures()
+            silent_urls, has_refusal = set(), False
             for url in self._failover.list_hedge_urls():
                 if read.task.done():
                     return
@@ -148,6 +156,9 @@ class HedgedReader(Generic[ValueT]):
                 # These attempts have no response timeout, so the interval also bounds the wait after a refusal.
                 if await self._race_attempts(interval_seconds, timeout_after_refusal_seconds=interval_seconds):
                     return
+                if not hedge.task.done():
+                    silent_urls.add(url)
+                has_refusal |= hedge.is_refused
                 await self._discard_hedges(self._hedges)
                 # A router may answer 429 before it has read the body, so only a lasting overload ends the call.
                 now = time.monotonic()
@@ -158,9 +169,19 @@ class HedgedReader(Generic[ValueT]):
                 if is_final and not (await asyncio.wait([read.task], timeout=interval_seconds))[0]:
                     self._failover.router_url = url
                     await hedge.task  # Raises the refusal.
-            # An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
-            if overloaded_since is None:
-                interval_seconds *= 2
+            probed_at, timeout_seconds = time.monotonic(), min(min_interval_seconds, RESPONSE_TIMEOUT_SECONDS)
+            probed_urls = () if has_refusal else {read.router_url, *silent_urls}
+            if error := await _run_probes([probe_router(url, timeout_seconds) for url in probed_urls], read.task):
+                failing_since, interval_seconds = failing_since or probed_at, min_interval_seconds
+                next_round_at = min(next_round_at, probed_at + interval_seconds)
+                if time.monotonic() - failing_since >= self._failover.pool.retry_timeout_seconds:
+                    self._failover.give_up()
+                    raise error
+            else:
+                failing_since = None
+                # An answer starts anew after both attempts were on silent routers, so an interval must finally hold it.
+                if silent_urls and overloaded_since is None:
+                    interval_seconds *= 2
 
     async def _race_attempts(
         self, timeout_seconds: float | None, *, timeout_after_refusal_seconds: float | None = None
@@ -195,6 +216,21 @@ class HedgedReader(Generic[ValueT]):
 
 def _discard_reads(reads: list[_Read[ValueT]]) -> Awaitable[object]:
     return asyncio.shield(asyncio.gather(*(read.discard() for read in reads)))
+
+
+async def _run_probes(probes: list[Coroutine[Any, Any, None]], read_task: asyncio.Task[Any]) -> BaseException | None:
+    """Return an error if there are `probes`, and all fail before `read_task` ends."""
+    tasks = [asyncio.create_task(probe) for probe in probes]
+    try:
+        while not (read_task.done() or any(map(has_succeeded, tasks))):
+            if not (pending_tasks := [task for task in tasks if not task.done()]):
+                return tasks[0].exception() if tasks else None
+            await asyncio.wait([read_task, *pending_tasks], return_when=asyncio.FIRST_COMPLETED)
+        return None
+    finally:
+        for task in tasks:
+            task.add_done_callback(has_succeeded)
+            task.cancel()
 
 
 async def _wait_for_success(tasks: list[asyncio.Task[Any]], timeout_seconds: float | None) -> None:

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import os
+import socket
 import sys
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from nobleflow.client.errors import NobleflowError
@@ -40,6 +42,7 @@ class _LoopTask(Generic[ResultT]):
 class LoopThread:
     def __init__(self) -> None:
         self.loop = asyncio.new_event_loop()
+        self.loop.getaddrinfo = partial(_resolve_host, self.loop.getaddrinfo)  # type: ignore[method-assign]
         self._thread = threading.Thread(target=self._run_loop, name="nobleflow-client", daemon=True)
         self._thread.start()
         self._process_id = os.getpid()
@@ -119,6 +122,13 @@ class LoopThread:
                     return True
         operation.close()
         return False
+
+
+async def _resolve_host(resolve: Callable[..., Awaitable[Any]], *arguments: Any, **options: Any) -> Any:
+    try:
+        return await resolve(*arguments, **options)
+    except RuntimeError:  # Executors accept no work once the main thread has ended, although other threads continue.
+        return socket.getaddrinfo(*arguments, **options)
 
 
 def _create_acquired_lock() -> "threading.Lock":

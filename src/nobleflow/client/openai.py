@@ -253,6 +253,12 @@ async def _send_request(client: httpx2.AsyncClient, request: httpx2.Request, *, 
         raise httpx2.ConnectError("the connection was reset", request=request) from error
 
 
+async def _probe_router(client: httpx2.AsyncClient, call: OpenAiCall, router_url: str, timeout_seconds: float) -> None:
+    response = await _send_request(client, call.build_probe(router_url, timeout_seconds), is_streaming=False)
+    if response.is_server_error:
+        raise httpx2.RemoteProtocolError(f"{router_url=} answered with status={response.status_code}")
+
+
 async def _send_report(client: httpx2.AsyncClient, request: httpx2.Request) -> bool:
     """Return whether the router's answer is final."""
     if client.is_closed:
@@ -415,6 +421,7 @@ class _EventStream(httpx2.AsyncByteStream):
         """None while the application holds the open stream, since it may wait for all tasks of its loop."""
         self._detach_finalizer: Callable[[], object] = lambda: None
         self._reader: HedgedReader[_ReadResult] = HedgedReader(call.failover, partial(_Attempt, client, call))
+        self._probe_router = partial(_probe_router, client, call)
         self._events: deque[bytes] = deque()
         self._read_lock = asyncio.Lock()
         self._read_scope: asyncio.Timeout | None = None
@@ -448,7 +455,9 @@ class _EventStream(httpx2.AsyncByteStream):
         while True:
             try:
                 if self._call.awaits_whole_answer:
-                    response = await self._reader.read_without_keepalives(WHOLE_ANSWER_HEDGE_SECONDS)
+                    response = await self._reader.read_without_keepalives(
+                        WHOLE_ANSWER_HEDGE_SECONDS, self._probe_router
+                    )
                 else:
                     response = await self._reader.read(self._call.hedge_after_seconds)
             except RefusedRequestError as refusal:

@@ -140,6 +140,10 @@ class OpenAiCall:
             attempt.headers.update(self.failover.take_redirect_headers())
         return attempt
 
+    def build_probe(self, router_url: str, timeout_seconds: float) -> httpx2.Request:
+        """A router answers it without the ledger or a quorum, also behind a load balancer."""
+        return self._build_request("GET", f"{router_url}/v1/models", timeout_seconds)
+
     @property
     def needs_close_report(self) -> bool:
         """Whether an attempt may have left an unfinished stream that no other call is responsible for."""
@@ -190,6 +194,8 @@ class OpenAiCall:
 
     def record_response(self, response: httpx2.Response) -> None:
         self.failover.record_progress()
+        if response.status_code == 429 and _parse_error_code(response) == "overloaded":
+            self._pool.record_overload(self.failover.router_url)
         self._is_streaming = is_event_stream(response)
         self._has_whole_answer = response.is_success and not self._is_streaming
         self._receipt = response.headers.get("X-Request-Id") if self._is_streaming else None
@@ -235,8 +241,7 @@ class OpenAiCall:
         has_unknown_outcome = self._attempt_count > self._final_error_count + 1
         if response.status_code not in (408, 429) or not has_unknown_outcome:
             return False
-        error = _parse_fields(response.content).get("error")
-        is_after_lookup = isinstance(error, dict) and error.get("code") in _WALLET_LIMIT_CODES
+        is_after_lookup = _parse_error_code(response) in _WALLET_LIMIT_CODES
         return self._owns_key and not (self._cancels_on_close or is_after_lookup)
 
     def _get_remaining_seconds(self) -> float:
@@ -265,6 +270,11 @@ def is_event_stream(response: httpx2.Response) -> bool:
 
 def _is_redirect(error: object) -> bool:
     return isinstance(error, dict) and error.get("code") == REDIRECT_CODE
+
+
+def _parse_error_code(response: httpx2.Response) -> object:
+    error = _parse_fields(response.content).get("error")
+    return error.get("code") if isinstance(error, dict) else None
 
 
 def _find_router_path(url: httpx2.URL) -> str:

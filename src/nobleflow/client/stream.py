@@ -23,6 +23,11 @@ from nobleflow.client.hedging import HedgedReader
 from nobleflow.client.polled_read import PolledRead
 from nobleflow.protocol.client_api import Accepted, Done, ErrorDocument, Interrupted, Tokens
 
+UNREAD_REQUEST_SECONDS = 30.0
+"""A request without a receipt is withdrawn after this time without a read. Only a garbage collection would show that
+the application has dropped its stream, because the errors of a failed read are in reference cycles.
+"""
+
 
 class AsyncStream:
     """An asynchronous iterator of `Tokens`. It ends only at the done marker; every other outcome raises.
@@ -42,6 +47,7 @@ class AsyncStream:
         receipt: str | None = None,
         next_offset: int = 0,
         close_reports: CloseReports | None = None,
+        is_background: bool = False,
     ) -> None:
         self.receipt = receipt
         """Set once the stream is accepted."""
@@ -64,6 +70,9 @@ class AsyncStream:
         self._attempt_indexes = count() if idempotency_key is None else None
         """None for the application's key, which an earlier call may have sent."""
         self._close_reports = close_reports if idempotency_key is None else None
+        self._is_background = is_background
+        """No report ends a running background stream, so its request must keep its key."""
+        self._withdrawal_timer: asyncio.TimerHandle | None = None
         self._events: deque[tuple[bytes, bytes]] = deque()
         self._unreturned_tokens: deque[Tokens] = deque()
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -137,6 +146,8 @@ class AsyncStream:
             raise RuntimeError("another task is reading this stream")
         self._loop = asyncio.get_running_loop()
         self._reading_thread_id = thread_id or threading.get_ident()
+        if self._withdrawal_timer:
+            self._withdrawal_timer.cancel()
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None) as self._read_scope:
@@ -149,6 +160,10 @@ class AsyncStream:
             self._read_scope = None
             if self._is_closed:  # `aclose` has left that to this read, even if it is cancelled.
                 await self._close_connections()
+            elif self.receipt is None and not (self._is_background or self._loop.is_closed()):
+                self._withdrawal_timer = self._loop.call_later(
+                    UNREAD_REQUEST_SECONDS, _withdraw_request, weakref.ref(self)
+                )
         await self._close_connections()
         if self._is_closed and self.done is None:
             raise NobleflowError(f"the stream was closed before its end, at next_offset={self.next_offset}")
@@ -175,6 +190,12 @@ class AsyncStream:
             # An earlier report could overtake the request, which would then be accepted on its open connection.
             if self._is_closed and self._close_reports:
                 self._close_reports.start_report(self._idempotency_key)
+
+    def _withdraw_request(self) -> None:
+        """The report closes the key, so a later read sends the request with a new one."""
+        if self._close_reports and self.receipt is None:
+            self._close_reports.start_report(self._idempotency_key)
+            self._idempotency_key, self._attempt_indexes = uuid.uuid4().hex, count()
 
     def _disconnect_if_idle(self) -> None:
         if self._read_scope is None and not self._polled_read.is_lingering:
@@ -250,6 +271,11 @@ class AsyncStream:
             tokens = Tokens(self._received_count, tokens.token_ids[repeated_count:], tokens.texts[repeated_count:])
         self._received_count += len(tokens.token_ids)
         return tokens if tokens.token_ids else None
+
+
+def _withdraw_request(stream_reference: weakref.ref[AsyncStream]) -> None:
+    if stream := stream_reference():
+        stream._withdraw_request()
 
 
 class _AsyncStreamIterator(AsyncIterator[Tokens]):

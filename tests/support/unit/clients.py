@@ -27,7 +27,7 @@ def encode_response(status):
 @asynccontextmanager
 async def serve_responses(call_responses, report_responses=None):
     """Yield a router that records requests. It repeats the last response of each list."""
-    router, writers = SimpleNamespace(calls=[], reports=[]), []
+    router, writers = SimpleNamespace(calls=[], reports=[], last_headers={}), []
 
     async def answer_request(reader, writer):
         writers.append(writer)
@@ -41,6 +41,7 @@ async def serve_responses(call_responses, report_responses=None):
         if path in (CLOSE_PATH, CANCEL_PATH):
             requests, responses = router.reports, report_responses or [encode_response(204)]
         writer.write(response := responses[min(len(requests), len(responses) - 1)])
+        router.last_headers = headers
         requests.append((path, headers.get("idempotency-key")))
         if response not in (NO_RESPONSE, OPEN_STREAM):
             writer.close()

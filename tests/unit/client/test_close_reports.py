@@ -65,6 +65,7 @@ async def test_stream_without_a_receipt_is_reported_after_the_retry_timeout(lang
     async with serve_responses([encode_response(503)]) as router:
         await run_calls(language, [router.url], API_KEY, MODEL.name, Call(stream=True), retry_timeout_seconds=0)
     assert router.reports == [(CLOSE_PATH, get_first_key(router))]
+    assert "nobleflow-attempt" in router.last_headers  # Only then is an answer that has ended refunded.
 
 
 async def test_answered_python_report_goes_to_no_other_router(monkeypatch):

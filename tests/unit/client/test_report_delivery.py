@@ -9,7 +9,7 @@ import httpx2
 import openai
 import pytest
 
-from nobleflow.client import ApiError, AsyncClient, background_reports, openai_call
+from nobleflow.client import ApiError, AsyncClient, ClusterUnreachableError, background_reports, openai_call
 from tests.support.javascript import run_script
 from tests.support.unit.clients import (
     CLOSE_PATH,
@@ -37,6 +37,18 @@ with contextlib.suppress(NobleflowError):
     else:
         stream = Client(url, api_key, retry_timeout_seconds=0).create_stream(model="model", prompt_token_ids=[1])
         stream.read_text()
+"""
+HANDOVER_PROGRAM = """
+import contextlib, sys, threading
+from nobleflow.client import Client, ClusterUnreachableError
+def hold_stream():
+    threading.main_thread().join()
+    print(*Client(sys.argv[2], sys.argv[3]).list_models(), flush=True)
+    sys.stdin.read()
+stream = Client(sys.argv[1], "key", retry_timeout_seconds=0).create_stream(model="model", prompt_token_ids=[1])
+with contextlib.suppress(ClusterUnreachableError):
+    stream.read_text()
+threading.Thread(target=hold_stream).start()
 """
 
 
@@ -73,6 +85,21 @@ async def test_report_outlives_the_retry_timeout_its_client_and_its_event_loop(c
     assert set(router.reports) == {(CLOSE_PATH, router.calls[0][1])}
 
 
+async def test_stream_that_another_thread_may_hold_is_reported_only_after_that_thread(routers):
+    async with serve_responses([encode_response(502)]) as router:
+        urls = [url.replace("127.0.0.1", "localhost") for url in (router.url, routers[0].url)]
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", HANDOVER_PROGRAM, *urls, API_KEY, stdin=pipe, stdout=pipe
+        )
+        line = await process.stdout.readline()  # The main thread and its exit handlers have ended.
+        early_reports = list(router.reports)
+        await process.communicate(b"")
+
+    assert (line.decode().split(), early_reports) == ([MODEL.name], [])
+    assert set(router.reports) == {(CLOSE_PATH, router.calls[0][1])}
+
+
 @pytest.mark.parametrize("scenario", ["closed_stream", "open_stream"])
 async def test_python_program_reports_at_its_exit_without_closing_its_client(scenario):
     async with serve_responses([encode_response(502)]) as router:
@@ -93,6 +120,24 @@ async def test_native_refusal_is_reported_if_an_earlier_attempt_may_have_a_strea
     assert router.reports == [(CLOSE_PATH, router.calls[0][1])] * report_count
 
 
+@pytest.mark.parametrize("is_background", [False, True])
+async def test_request_without_a_read_is_withdrawn_and_a_later_read_has_a_new_key(monkeypatch, is_background):
+    async with (
+        serve_responses([encode_response(502)]) as router,
+        AsyncClient(router.url, API_KEY, hedge_after_seconds=None, retry_timeout_seconds=0) as client,
+    ):
+        stream = client.create_stream(**REQUEST, background=is_background)
+        for seconds in (600, 0, 600):
+            monkeypatch.setattr("nobleflow.client.stream.UNREAD_REQUEST_SECONDS", seconds)
+            with pytest.raises(ClusterUnreachableError):
+                await stream.read_text()
+            await asyncio.sleep(0.01)  # A timer of 0 s runs first.
+        first_key, second_key, third_key = (key for _, key in router.calls)
+        assert first_key == second_key and (third_key == first_key) == is_background
+        if not is_background:
+            assert set(await wait_until(lambda: router.reports, 30)) == {(CLOSE_PATH, first_key)}
+
+
 async def test_native_client_retries_after_the_429_of_a_proxy():
     async with (
         serve_responses([encode_response(429), encode_document(200, {"object": "list", "data": []})]) as router,
@@ -107,6 +152,8 @@ async def test_native_client_retries_after_the_429_of_a_proxy():
         ("repeatRefusedReport", [503, 429, 204]),
         ("abortAfterTimeout", [204]),
         ("dropAfterTimeout", [204]),
+        ("waitAfterTimeout", [204]),
+        ("waitAfterBackgroundTimeout", []),
         ("exitAfterTimeout", [204]),
         ("exitAfterRefusal", []),
         ("exitAfterLateReceipt", []),

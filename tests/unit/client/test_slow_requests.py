@@ -1,16 +1,29 @@
 """Requests that are slow by themselves, and faults that only some event loops or routers show."""
 
 import asyncio
+import itertools
+import json
 from unittest.mock import Mock
 
 import httpx2
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
+from nobleflow.client import AsyncClient
 from nobleflow.client import openai as transport
 from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.protocol.errors import RequestError
+from tests.support.javascript import run_script
 from tests.support.transport_calls import LANGUAGES, Call, run_calls
-from tests.support.unit.clients import delay_acceptance
+from tests.support.unit.clients import (
+    NO_RESPONSE,
+    REQUEST,
+    create_sdk,
+    delay_acceptance,
+    encode_response,
+    serve_responses,
+)
 from tests.support.unit.hedging import read_in_node, read_in_python, read_with_async_sdk
 from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, serve_api
@@ -55,6 +68,65 @@ async def test_hedge_that_gets_429_does_not_end_a_running_whole_answer(stream_se
         stream.append_tokens("a")
         stream.finish()
         assert await results == ["a"]
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+async def test_whole_answer_ends_at_its_retry_timeout_only_if_its_own_router_has_failed_too(language):
+    body = json.dumps({"choices": [{"message": {"content": "a"}}]}).encode()
+    answer = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+
+    async def run_call(probe_response, retry_timeout_seconds):
+        async with (
+            serve_responses([NO_RESPONSE, probe_response]) as first_router,
+            serve_responses([encode_response(503), answer]) as second_router,
+        ):
+            urls = [first_router.url, second_router.url]
+            [result] = await run_calls(
+                language, urls, API_KEY, MODEL.name, Call(), retry_timeout_seconds=retry_timeout_seconds
+            )
+        return result, len(second_router.calls)
+
+    cases = (NO_RESPONSE, 0), (encode_response(503), 0), (encode_response(401), 0), (NO_RESPONSE, 60)
+    results = await asyncio.gather(*itertools.starmap(run_call, cases))
+
+    assert results == [("APIConnectionError", 1)] * 2 + [("a", 2)] * 2
+
+
+async def test_download_that_advances_may_take_longer_than_the_response_timeout():
+    document = {"role": "assistant", "content": "é", "choices": [{"message": {"content": "é"}}]}
+    chunks = [b" "] * 4 + json.dumps(document, ensure_ascii=False).encode().replace(b"\xc3", b"\xc3|").split(b"|")
+
+    async def send_slowly(request):
+        response = web.StreamResponse(headers={"Content-Type": "application/json"})
+        await response.prepare(request)
+        for chunk in chunks:
+            await asyncio.sleep((RESPONSE_TIMEOUT_SECONDS + 1) / len(chunks))
+            await response.write(chunk)
+        return response
+
+    async with RawTestServer(send_slowly) as server:
+        url = str(server.make_url(""))
+        async with AsyncClient(url, API_KEY, retry_timeout_seconds=0) as client:
+            message, *results = await asyncio.gather(
+                client.get_message("receipt"),
+                run_script("slow_download.js", url=url),
+                *(run_calls(name, [url], API_KEY, MODEL.name, Call(), retry_timeout_seconds=0) for name in LANGUAGES),
+            )
+
+    assert [[message["content"]], *results] == [["é"]] * 4
+
+
+async def test_hedges_of_a_whole_answer_keep_their_interval_while_they_fail(monkeypatch):
+    monkeypatch.setattr(transport, "WHOLE_ANSWER_HEDGE_SECONDS", 0.05)
+    async with (
+        serve_responses([NO_RESPONSE]) as silent_router,
+        serve_responses([encode_response(503)]) as failing_router,
+        create_sdk([silent_router.url, failing_router.url]) as sdk,
+    ):
+        call = asyncio.create_task(sdk.chat.completions.create(**REQUEST))
+        await wait_until(lambda: len(failing_router.calls) >= 14, 30)  # Doubled intervals would take 400 s.
+        assert call.cancel()
+        await asyncio.gather(call, return_exceptions=True)
 
 
 async def test_connection_without_a_socket_is_a_failure_of_its_router(stream_service, routers, monkeypatch):

@@ -1,6 +1,7 @@
 """What the SDK transports do until a response starts: hedges, retries, and the settings of the SDK's environment."""
 
 import asyncio
+import time
 from unittest.mock import Mock
 
 import openai
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from nobleflow.client import openai as transport
+from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.protocol.errors import RequestError
 from tests.support.integration.commands import run_program
 from tests.support.javascript import SCRIPT_DIRECTORY
@@ -125,6 +127,39 @@ async def test_whole_answer_waits_for_the_attempt_that_is_not_refused(language: 
         service.set_answer("a")
         service.create_stream(*arguments)
         assert await results == ["a"]
+
+
+@with_both_languages
+@pytest.mark.parametrize(("code", "expected_counts"), [("overloaded", [1, 1, 2]), ("rate_limit_exceeded", [6, 0, 0])])
+async def test_retry_of_the_sdk_leaves_only_an_overloaded_router(language: str, code, expected_counts) -> None:
+    async with serve_api() as first_router, serve_api() as second_router, serve_api() as third_router:
+        routers = [first_router, second_router, third_router]
+        services = [router.stream_service for router in routers]
+        services[0].refusal = services[1].refusal = RequestError(code, "refused", retry_after_seconds=1)
+        services[2].set_answer("a")
+        for service in services:
+            service.create_stream = Mock(wraps=service.create_stream)
+        results = await run_calls(language, [router.url for router in routers], API_KEY, MODEL.name, Call(), Call())
+
+    assert [service.create_stream.call_count for service in services] == expected_counts
+    assert results == ["a" if code == "overloaded" else "RateLimitError"] * 2
+
+
+@pytest.mark.parametrize("router_choice", ["order", "key_hash"])
+def test_overloaded_router_is_skipped_for_10_s_although_its_open_streams_advance(monkeypatch, router_choice) -> None:
+    clock = Mock(monotonic=Mock(return_value=time.monotonic()))
+    monkeypatch.setattr("nobleflow.client.failover.time", clock)
+    pool = RouterPool(["http://a.test", "http://b.test"], 1.2, 3, 60, router_choice)
+    open_stream = Failover(pool, 1)
+    first_urls = []
+    pool.record_overload(open_stream.router_url)
+    for _ in range(2):
+        open_stream.record_progress()
+        clock.monotonic.return_value += 6
+        first_urls.append((call := Failover(pool, 1)).router_url)
+        call.record_progress()
+
+    assert first_urls[0] != open_stream.router_url == first_urls[1]
 
 
 @with_both_languages

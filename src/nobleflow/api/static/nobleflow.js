@@ -15,7 +15,11 @@ const MAX_BACKOFF_MS = 1000;
 const IMMEDIATE_RETRY_COUNT = 2;
 const MIN_UNAVAILABLE_BACKOFF_MS = 200;
 const MIN_OVERLOAD_BACKOFF_MS = 1000;
+// An SDK waits at most 8 s before it repeats a call, unless Retry-After asks for more.
+const OVERLOAD_AVOIDANCE_MS = 10000;
 const MAX_REFUSAL_BACKOFF_MS = 4000;
+// A request without a receipt is withdrawn after this time without a read, since a garbage collection may never come.
+const UNREAD_REQUEST_MS = 30000;
 // Tokens are charged until the cancellation arrives.
 const CANCELLATION_HEDGE_AFTER_MS = 250;
 // A hedge that is silent for this long stays open, since its router may be busy, and the next router gets one too.
@@ -78,7 +82,7 @@ export class NobleflowClient {
    * With `attemptIndex`, which is 0 unless `idempotencyKey` was sent before, that key counts as a generated one.
    */
   createStream(request, { idempotencyKey, attemptIndex, signal, onAccept } = {}) {
-    return new Stream(this.#pool, { body: JSON.stringify(request), idempotencyKey, attemptIndex, signal, onAccept });
+    return new Stream(this.#pool, { body: JSON.stringify(request), isBackground: request.background, idempotencyKey, attemptIndex, signal, onAccept });
   }
 
   /** Returns the tokens that follow the offset `after`, or all of them. */
@@ -161,6 +165,7 @@ class Stream {
   #attemptCount;
   #closeReport;
   #hasGeneratedKey;
+  #isBackground;
   #isReading = false;
   // That of the latest read.
   #generator = null;
@@ -169,7 +174,7 @@ class Stream {
   // What `readText` had read before it threw.
   #unreturnedTokens = [];
 
-  constructor(pool, { body, idempotencyKey, attemptIndex = null, onAccept, receipt = null, nextOffset = 0, signal }) {
+  constructor(pool, { body, isBackground, idempotencyKey, attemptIndex = null, onAccept, receipt = null, nextOffset = 0, signal }) {
     this.receipt = receipt;
     this.#receivedCount = nextOffset;
     this.#failover = new Failover(pool, signal, body);
@@ -179,6 +184,7 @@ class Stream {
     this.#attemptCount = this.#idempotencyKey === idempotencyKey ? attemptIndex : 0;
     this.#hasGeneratedKey = this.#idempotencyKey !== idempotencyKey;
     this.#closeReport = new CloseReport(this.#failover, this.#idempotencyKey, this.#attemptCount > 0);
+    this.#isBackground = isBackground;
     this.#onAccept = onAccept;
   }
 
@@ -234,6 +240,12 @@ class Stream {
   }
 
   async *#readTokens() {
+    this.#closeReport.stopTimer();
+    if (this.#closeReport.hasExpired) {
+      // The report has closed the key.
+      [this.#idempotencyKey, this.#attemptCount] = [generateKey(), 0];
+      this.#closeReport = new CloseReport(this.#failover, this.#idempotencyKey, false);
+    }
     while (this.#unreturnedTokens.length) yield this.#unreturnedTokens.shift();
     try {
       while (!this.done) {
@@ -247,7 +259,7 @@ class Stream {
     } finally {
       if (this.#failover.signal?.aborted) this.#closeReport.sendReport();
       // With a key of its own, the caller may continue the request in another stream.
-      else if (this.#hasGeneratedKey) this.#closeReport.sendWhenAbandoned(this);
+      else if (this.#hasGeneratedKey) this.#closeReport.sendWhenAbandoned(this, this.#isBackground);
     }
   }
 
@@ -336,6 +348,8 @@ const droppedStreams = new FinalizationRegistry((closeReport) => closeReport.sen
 class CloseReport {
   // Those of the attempts. An attempt itself refers to the stream, through the stack of its abort's reason.
   outcomes;
+  hasExpired = false;
+  #timer;
   #failover;
   #idempotencyKey;
 
@@ -349,15 +363,23 @@ class CloseReport {
     return this.outcomes.some((outcome) => !outcome.isRejected);
   }
 
-  /** After a failed read, the application may read `stream` again until it aborts, drops it or exits. */
-  sendWhenAbandoned(stream) {
+  /** After a failed read, the application may read `stream` again until it aborts, drops it, exits or waits too long. */
+  sendWhenAbandoned(stream, isBackground) {
     if (!this.#mayBeAccepted) return;
+    // No report ends a running background stream, so its request must keep its key.
+    this.#timer = isBackground ? undefined : setTimeout(this.#handleTimeout, UNREAD_REQUEST_MS);
+    this.#timer?.unref?.();
     this.#failover.signal?.addEventListener("abort", this.#handleAbort);
     addExitCallback(this.sendReport);
     droppedStreams.register(stream, this, this);
   }
 
+  stopTimer() {
+    clearTimeout(this.#timer);
+  }
+
   discardReport() {
+    this.stopTimer();
     this.outcomes = [];
     this.#failover.signal?.removeEventListener("abort", this.#handleAbort);
     removeExitCallback(this.sendReport);
@@ -372,6 +394,11 @@ class CloseReport {
   };
 
   #handleAbort = () => this.sendReport();
+
+  #handleTimeout = () => {
+    this.hasExpired = true;
+    this.sendReport();
+  };
 
   #postReport = async (routerUrl, signal) => {
     const { pool } = this.#failover;
@@ -480,7 +507,15 @@ export function createRouterPool({ routerUrls, hedgeAfterMs = 1200, idleTimeoutM
   if (urls.length === 0) throw new TypeError("routerUrls must hold at least one URL");
   if (!["order", "key_hash"].includes(routerChoice)) throw new TypeError(`routerChoice=${routerChoice} must be "order" or "key_hash"`);
   const keyHashing = routerChoice === "key_hash" ? new KeyHashing() : null;
-  return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, keyHashing, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET };
+  return { urls, hedgeAfterMs, idleTimeoutMs, retryTimeoutMs, keyHashing, preferredUrl: urls[0], hedgeBudget: MAX_HEDGE_BUDGET, overloadTimes: new Map() };
+}
+
+/** Returns the first router from `url` on without a recent overload, or else the one with the earliest. */
+function skipOverloadedRouters({ urls, overloadTimes }, url) {
+  const orderedUrls = [...urls.slice(urls.indexOf(url)), ...urls];
+  const expiryTime = performance.now() - OVERLOAD_AVOIDANCE_MS;
+  const times = orderedUrls.map((otherUrl) => Math.max(overloadTimes.get(otherUrl) ?? expiryTime, expiryTime));
+  return orderedUrls[times.indexOf(Math.min(...times))];
 }
 
 /** Chooses an operation's first router by rendezvous hashing of its API key, with bounded load. See client/key_hashing.py. */
@@ -553,6 +588,7 @@ export class Failover {
     this.responseTimeoutMs = RESPONSE_TIMEOUT_MS + this.#uploadMs;
     this.signal = signal;
     [this.#hashedUrl, this.routerUrl] = pool.keyHashing?.selectRouter(pool.urls, apiKey, this.#bodyBytes > 0) ?? [null, pool.preferredUrl];
+    if (this.#bodyBytes) this.routerUrl = skipOverloadedRouters(pool, this.routerUrl);
     this.#expectedUrl = this.routerUrl;
     pool.hedgeBudget = Math.min(pool.hedgeBudget + HEDGE_BUDGET_PER_OPERATION, MAX_HEDGE_BUDGET);
   }
@@ -602,8 +638,14 @@ export class Failover {
     this.#firstFailureTime = null;
   }
 
+  /** The current wait has itself failed on every router, and for the retry timeout. */
+  giveUp() {
+    this.#hasGivenUp = true;
+  }
+
   /** Records a failure, with its HTTP `status` if any, and backs off. Returns false once the retry timeout has passed. */
   async selectNextRouter(suggestedUrls, status = 0, retryAfterMs = 0) {
+    if (this.#hasGivenUp) return false;
     const { urls, retryTimeoutMs } = this.pool;
     this.#lastFailureTime = performance.now();
     // The silence before the failure counts, but a suspension of this machine must not use up the timeout.
@@ -701,9 +743,13 @@ export class HedgedReader {
     return this.#read((read) => this.#sendHedges(read, hedgeAfterMs));
   }
 
-  /** Silence proves nothing here, so the first attempt stays open while a second visits the others in turn. */
-  readWithoutKeepalives(intervalMs) {
-    const rotateHedges = (read) => this.#rotateHedges(read, intervalMs);
+  /**
+   * Silence proves nothing here, so the first attempt stays open while a second visits the others in turn.
+   * The read fails once those attempts, and the probes of the silent routers, have failed for the retry timeout.
+   * `probeRouter(routerUrl, signal)` rejects unless that router answers.
+   */
+  readWithoutKeepalives(intervalMs, probeRouter) {
+    const rotateHedges = (read) => this.#rotateHedges(read, intervalMs, probeRouter);
     return this.#read(rotateHedges, rotateHedges);
   }
 
@@ -754,16 +800,19 @@ export class HedgedReader {
     return null;
   }
 
-  async #rotateHedges(read, intervalMs) {
-    let overloadStartTime = null;
+  async #rotateHedges(read, minIntervalMs, probeRouter) {
+    let [intervalMs, overloadStartTime, failureStartTime] = [minIntervalMs, null, null];
     for (let roundTime = performance.now() + intervalMs; !(await waitForAnyRead([read], roundTime - performance.now())); ) {
       roundTime = performance.now() + intervalMs;
       this.#failover.forgetFailures();
+      let [silentUrls, hasRefusal] = [[], false];
       for (const routerUrl of this.#failover.listHedgeUrls()) {
         if (read.state !== "pending") return null;
         const hedge = this.#startHedge(routerUrl);
         // These attempts have no response timeout, so the interval also bounds the wait after a refusal.
         if (await this.#raceAttempts(read, intervalMs, intervalMs)) return hedge;
+        if (hedge.state === "pending") silentUrls.push(routerUrl);
+        hasRefusal ||= hedge.isRefused;
         this.#discardHedges(this.#hedges);
         // A router may answer 429 before it has read the body, so only a lasting overload ends the call.
         overloadStartTime = hedge.error?.status === 429 ? (overloadStartTime ?? performance.now()) : null;
@@ -773,8 +822,19 @@ export class HedgedReader {
           throw hedge.error;
         }
       }
-      // An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
-      if (overloadStartTime === null) intervalMs *= 2;
+      const [probeTime, timeoutMs] = [performance.now(), Math.min(minIntervalMs, RESPONSE_TIMEOUT_MS)];
+      if (!hasRefusal && (await areRoutersSilent(new Set([read.routerUrl, ...silentUrls]), probeRouter, timeoutMs, read))) {
+        [failureStartTime, intervalMs] = [failureStartTime ?? probeTime, minIntervalMs];
+        roundTime = Math.min(roundTime, probeTime + intervalMs);
+        if (performance.now() - failureStartTime >= this.#failover.pool.retryTimeoutMs) {
+          this.#failover.giveUp();
+          throw new TypeError(`every router has failed for ${this.#failover.pool.retryTimeoutMs} ms`);
+        }
+      } else {
+        failureStartTime = null;
+        // An answer starts anew after both attempts were on silent routers, so one interval must finally hold it.
+        if (silentUrls.length && overloadStartTime === null) intervalMs *= 2;
+      }
     }
     return null;
   }
@@ -822,6 +882,17 @@ async function waitForAnyRead(reads, timeoutMs) {
   await Promise.race([...reads.map((read) => read.settlement), timeout]);
   clearTimeout(timer);
   return reads.some((read) => read.state !== "pending");
+}
+
+/** Returns whether no probe succeeds within `timeoutMs`, and `read` stays pending meanwhile. */
+async function areRoutersSilent(routerUrls, probeRouter, timeoutMs, read) {
+  if (read.state !== "pending") return false;
+  const controller = new AbortController();
+  const probes = startRead({ read: () => Promise.any([...routerUrls].map((url) => probeRouter(url, controller.signal))) });
+  await waitForAnyRead([read, probes], timeoutMs);
+  const isSilent = read.state === "pending" && probes.state !== "succeeded";
+  controller.abort();
+  return isSilent;
 }
 
 function startRead(attempt, routerUrl) {
@@ -894,8 +965,18 @@ class Attempt {
 class DocumentAttempt extends Attempt {
   async read() {
     const response = await this.sendRequest();
-    return response.status === 204 ? null : this.waitFor(response.json(), RESPONSE_TIMEOUT_MS);
+    return response.status === 204 ? null : JSON.parse(await readBodyText(response, this.waitFor.bind(this)));
   }
+}
+
+/** `waitFor(promise, timeoutMs)` applies to each chunk, so a slow download continues. */
+export async function readBodyText(response, waitFor) {
+  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+  let text = "";
+  for (let chunk; reader && !(chunk = await waitFor(reader.read(), RESPONSE_TIMEOUT_MS)).done; ) {
+    text += decoder.decode(chunk.value, { stream: true });
+  }
+  return text + decoder.decode();
 }
 
 class EventAttempt extends Attempt {
