@@ -40,6 +40,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Scoring for audits](audit-scoring.md) | Margins from one prefill, the library that computes it, the limits, and what the worker's own draw costs |
 | [One owner for pauses and penalties](one-owner-for-pauses-and-penalties.md) | Where a pause is measured and a penalty decided, and how the behaviour was compared |
 | [Stream progress](stream-progress.md) | A bounded wait whatever the workers do |
+| [Workers across partitions](workers-across-partitions.md) | Asking the other side through a worker, instead of guessing what it needs |
 | [Router stalls](router-stalls.md) | Hedged reads, and telling a partition from an election |
 | [Failover under load](failover-under-load.md) | Spare connections, a drain without a gap, and herds of TLS handshakes |
 | [Failover phases](failover-phases.md) | Overlapping hedges, a burst for reconnections, and what no router can shorten |
