@@ -35,7 +35,7 @@ paying one all slots but 3%, and that no running stream is stopped.
 ## Cost
 
 A client that closes more non-streaming output than it pays for gets 429 for concurrent requests. The count was at first
-that of one process: see [limit-16](limit-16-full-restart-forgets-limits.md).
+that of one process: see [limit-16](limit-16-free-tokens-at-each-process.md).
 
 ## What remains
 

@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** a review of the documented limits (a model).
 
-**How it showed.** In the simulator, the worker's router is cut off for 2.5 s during the deletion, or the router that confirmed the deletion crashes just afterwards. The worker keeps the context. So did a worker that reached no router.
+**How it showed.** In the simulator, the worker's router is cut off for 2.5 s during the deletion, or the routers that store the response crash just afterwards. The worker keeps the context. So did a worker that reached no router.
 
 **Cause.** A deletion was announced once, up to 0.25 s after its success.
 

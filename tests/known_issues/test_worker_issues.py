@@ -1,20 +1,21 @@
 """Open bugs in what routers and workers believe of each other. Each test asserts the promised behavior."""
 
+import asyncio
 from math import inf
 
 import pytest
 
-from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import (
     LONG_PROMPT_LENGTH,
     crash_back_end,
-    list_quarantined_ids,
     replace_long_preparations,
     send_prompt_to_colluding_workers,
 )
+from tests.support.unit.worker_directory import STEP_SECONDS, FakeSession, run_directories
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -45,18 +46,16 @@ def test_edge_1_concurrent_prompts_that_crash_the_prefill_reach_at_most_four_wor
     assert len(set(affected_workers)) <= MAX_HARMED_WORKERS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limit-16: only the running routers have the limits")
-def test_limit_16_quarantine_survives_a_simultaneous_restart_of_all_routers():
-    with check_setup():
-        cluster = SimulatedCluster().start(1)
-        [worker], [process] = cluster.workers, cluster.routers[0].processes
-        quarantine = QuarantineWorker(worker.worker_id, 6, 6, 60, "failed")
-        process.core.histories.publish_quarantine(quarantine, process.machine.monotonic())
-        cluster.advance_time(15)
-        for router in cluster.routers:
-            router.kill()
-        for router in cluster.routers:
-            router.start()
-        cluster.run_until(cluster.is_ready)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limit-18: the proof needs a connection that stays")
+async def test_limit_18_second_worker_is_rejected_although_it_keeps_changing_its_process(monkeypatch):
+    async with run_directories(monkeypatch) as cluster:
+        with check_setup():
+            sessions = [FakeSession(cluster.sessions[0])]
+            await wait_until(lambda: cluster.get_holder() == 0)
+        for index in range(50):
+            sessions.append(session := FakeSession(cluster.sessions[1 + index % 3]))
+            await asyncio.sleep(STEP_SECONDS)
+            if not session.is_closed:
+                session.close()
 
-    assert list_quarantined_ids(cluster) == [worker.worker_id]
+    assert any(session.is_rejected for session in sessions)

@@ -4,7 +4,7 @@ A process sends each changed entry to its neighbors, which pass it on if it chan
 entries to each new neighbor, and periodically to one of them, which repairs lost messages.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Any, ClassVar, Generic, TypeVar
 
@@ -41,12 +41,16 @@ class SharedTable(Generic[Entry]):
         entry_type: type[Entry],
         export_entry: Callable[[str, float], Entry | None],
         merge_entry: Callable[[str, Entry, float], bool],
+        *,
+        is_stored: bool = True,
     ) -> None:
         """Both functions get the time. `export_entry` returns None for an entry that has ended, and may remove it.
 
-        `merge_entry` returns whether the entry was news, which an equal entry then must not be again.
+        `merge_entry` returns whether the entry was news, which an equal entry then must not be again. For a
+        stored entry, it gets the earlier time at which that was exported.
         """
-        self.name = name
+        self.name, self.is_stored = name, is_stored
+        self.has_unsaved_change = False
         self._decode_entries = msgpack.Decoder(dict[str, entry_type]).decode  # type: ignore[valid-type]
         self._export_entry, self._merge_entry = export_entry, merge_entry
         self.keys: dict[str, None] = {}
@@ -54,6 +58,7 @@ class SharedTable(Generic[Entry]):
 
     def publish_key(self, key: str) -> None:
         self.keys[key] = self.changed_keys[key] = None
+        self.has_unsaved_change = self.is_stored
 
     def merge_entries(self, message: SharedEntries, now: float) -> None:
         for key, entry in self._decode_entries(message.entries).items():
@@ -91,6 +96,16 @@ class SharedTables:
     def receive_entries(self, message: SharedEntries, now: float) -> None:
         if table := self._tables.get(message.table_name):
             table.merge_entries(message, now)
+
+    def has_unsaved_change(self) -> bool:
+        return any(table.has_unsaved_change for table in self._tables.values())
+
+    def export_stored_tables(self, now: float) -> Iterator[SharedEntries]:
+        for table in [table for table in self._tables.values() if table.is_stored]:
+            table.has_unsaved_change, keys = False, list(table.keys)
+            for index in range(0, len(keys), _MAX_ENTRIES_PER_MESSAGE):
+                if message := table.build_message(keys[index : index + _MAX_ENTRIES_PER_MESSAGE], now):
+                    yield message
 
     def check_timeouts(self, now: float) -> None:
         if now < self._send_time:

@@ -235,7 +235,9 @@ def test_response_that_is_deleted_while_routers_fail_leaves_the_cache(fault):
         cluster.isolate_router(cluster.routers[4])
     assert query_stream(cluster, cluster.routers[0], deleted, deletes=True) == "not_found"
     if fault == "crash":
-        cluster.routers[0].kill()
+        for router in cluster.routers:
+            if router.processes[0].info.process_id in holder_ids:
+                router.kill()
     else:
         cluster.advance_time(2.5)
         assert list_holders(cluster, deleted) == [worker] and worker_process.core.get_worker_sessions()

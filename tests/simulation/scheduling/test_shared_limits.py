@@ -60,6 +60,18 @@ def test_wallet_that_left_its_answers_gets_one_slot_in_the_whole_cluster(restart
     assert [list_statuses(cluster, [router]) for router in cluster.routers] == [[200]] * 3
 
 
+def test_repeat_of_a_limited_wallet_reaches_its_stream_at_another_router_without_a_wait(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.admission.unpaid_work.UNPAID_TOKEN_ALLOWANCE", -1)
+    cluster = wallet_limits.create_cluster()
+    first = cluster.open_stream(router=cluster.routers[0], answer_length=40, idempotency_key="key", **BUFFERED)
+    cluster.run_until(lambda: cluster.workers[0].list_jobs())
+
+    repeat = cluster.send_request(first.request, cluster.routers[1])
+    cluster.run_until(lambda: first.is_finished, step_seconds=0.01)
+    cluster.advance_time(0.2)
+    assert repeat.is_finished and (first.responses[0].status, repeat.responses[0].status) == (200, 200)
+
+
 def test_charges_at_another_process_end_the_limit():
     cluster = wallet_limits.create_cluster()
     leave_requests(cluster)

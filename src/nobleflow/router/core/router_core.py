@@ -178,7 +178,7 @@ class RouterCore:
         self._reader_registry = ReaderRegistry(
             clock, outbox, self._reachability, ledger, cluster_version, random, info.boot_id, self._ticks.request_replay
         )
-        self._shared_tables = shared_tables = SharedTables(outbox, membership, cluster_version)
+        self.shared_tables = shared_tables = SharedTables(outbox, membership, cluster_version)
         self.histories = histories = HistoryTable(outbox, membership, shared_tables)
         penalties = Penalties(histories, BackendCrashLimiter(membership, shared_tables))
         self._permits = PermitCoordinator(outbox, membership, penalties.crash_limiter)
@@ -418,7 +418,7 @@ class RouterCore:
         self._admission.check_timeouts(now)
         self._holds.check_timeouts(read_at, now)
         self._permits.expire_leases(read_at, now)
-        self._shared_tables.check_timeouts(now)
+        self.shared_tables.check_timeouts(now)
         has_spare_cpu = self._shedder.utilization < SPARE_CPU_UTILIZATION
         self._sessions.cache_index.send_changes(
             now, is_loaded=self._ticks.tick_seconds > 0, has_spare_cpu=has_spare_cpu
@@ -757,7 +757,7 @@ class RouterCore:
             elif message_type is ForwardedBatch:
                 self._dispatch_forwarded_batch(sender_id, message, now)
             elif message_type is SharedEntries:
-                self._shared_tables.receive_entries(message, now)
+                self.shared_tables.receive_entries(message, now)
             elif message_type is Probe:
                 self._reachability.receive_probe(sender_id, message)
             elif message_type is Takeover:

@@ -91,6 +91,7 @@ from nobleflow.router.runtime.revocation_sync import RevocationSync
 from nobleflow.router.runtime.secrets_sync import SecretsSync
 from nobleflow.router.runtime.security import monitor_ledger_certificates, reload_certificates, restore_security
 from nobleflow.router.runtime.served_models import ServedModels
+from nobleflow.router.runtime.shared_table_file import store_shared_tables
 from nobleflow.router.runtime.supervisor import DRAIN_SIGNAL, EXIT_CONFIG_ERROR, EXIT_RETIRED
 from nobleflow.router.runtime.vocabulary_files import VocabularyFiles
 from nobleflow.router.runtime.worker_directory import WorkerDirectory
@@ -170,6 +171,7 @@ class RouterProcess:
             self._confirm_revocations,
             self._known_ledger,
         )
+        self._shared_table_file = directory / "shared-tables"
         self._progress_file = directory / "ledger-progress"
         self._known_ledger.commit_counts = read_progress(self._progress_file)
         self._vocabularies = VocabularyFiles(config_channel.state.vocabularies, directory / "vocabularies")
@@ -287,6 +289,7 @@ class RouterProcess:
         ]
         if not self._info.is_retiring:
             functions.append(partial(store_progress, self._known_ledger, self._progress_file))
+            functions.append(partial(store_shared_tables, self._core.shared_tables, self._shared_table_file))
         if config.weight_port and not self._info.is_retiring:
             functions.append(partial(serve_weight, config.host, config.weight_port, self._driver.membership.balancer))
         if self._process_index == 0:

@@ -28,7 +28,9 @@ class CacheDeletions:
         """By receipt, the connections of this process's workers that have its entry."""
         self._deleted_receipts: dict[str, float] = {}
         """Each with the time by which every cache has dropped its entry anyway."""
-        self._table = SharedTable("deleted_receipts", float, self._export_deletion, self._merge_deletion)
+        self._table = SharedTable(
+            "deleted_receipts", float, self._export_deletion, self._merge_deletion, is_stored=False
+        )
         tables.add_table(self._table)
         self._checked_at = 0.0
         self._unannounced_receipts: dict[str, None] = {}

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
 from nobleflow.cluster.interface import MembershipView
 from nobleflow.cluster.outbox import Outbox
@@ -252,7 +252,8 @@ class HistoryTable:
                 worker_id, shared.quarantine_count, shared.doubling_count, seconds, shared.quarantine_cause
             )
             self.record_quarantine(message, now)
-            self._outbox.send(self._outbox.local_id, message)  # The registry suspends a connected worker.
+            # The registry suspends a connected worker. It must not count the period again, because `now` may be past.
+            self._outbox.send(self._outbox.local_id, structs.replace(message, seconds=0.0))
         elif shared.quarantine_count == history.quarantine_count:
             history.doubling_count = min(history.doubling_count, shared.doubling_count)
         return self._export_history(worker_id, now) != previous

@@ -303,7 +303,7 @@ class WorkerRegistry:
         elif isinstance(message, QuarantineWorker):
             self._context.histories.record_quarantine(message, now)
             if session := self.sessions.get(message.worker_id):
-                session.suspend_offers(now + message.seconds)
+                session.suspend_offers(self._context.histories.get_history(message.worker_id).quarantined_until)
 
     def _apply_command(
         self, session: WorkerSession, job: Job, sender_id: ProcessId, message: JobMessage, now: float

@@ -118,7 +118,7 @@ class Admission:
             due_time = self._context.clock.monotonic() + min(delay_seconds, _MAX_REPEAT_DELAY_SECONDS)
             self._delayed_repeats.append((due_time, request, reader))
         else:
-            self._wait_for_permit(request, reader, self._context.clock.monotonic() + PERMIT_WAIT_SECONDS)
+            self._acquire_permit(request, reader)
 
     def predict_refusal(self, request: NewStream, callback: RefusalCallback) -> None:
         """Read the wallet only if it was refused recently."""
@@ -162,7 +162,7 @@ class Admission:
         while self._delayed_repeats and self._delayed_repeats[0][0] <= now:
             _, request, reader = self._delayed_repeats.popleft()
             if not reader.is_closed:
-                self._wait_for_permit(request, reader, now + PERMIT_WAIT_SECONDS)
+                self._acquire_permit(request, reader)
         while self._queue and self._has_free_window():
             # A full window may stay so for seconds, so one wallet's requests leave a third of it to the others.
             is_window_low = not self._has_free_window(len(self.pending_requests) // 2)
@@ -185,6 +185,14 @@ class Admission:
 
     def _has_free_window(self, spare_count: int = 0) -> bool:
         return self._context.ledger.get_free_window() > len(self._window_claims) + spare_count
+
+    def _acquire_permit(self, request: NewStream, reader: Reader) -> None:
+        """A repeat must reach its stream without a wait, and must not take the permit from that stream's leader."""
+        if self._context.unpaid_work.needs_permit(request):
+            deadline = self._context.clock.monotonic() + PERMIT_WAIT_SECONDS
+            self._find_key(request, reader, partial(self._wait_for_permit, request, reader, deadline))
+        else:
+            self._queue_request(request, reader)
 
     def _wait_for_permit(self, request: NewStream, reader: Reader, deadline: float) -> None:
         if self._context.unpaid_work.awaits_permit(request) and self._context.clock.monotonic() < deadline:

@@ -61,20 +61,21 @@ class UnpaidWork:
         tables.add_table(self._table)
 
     def check_request(self, request: NewStream) -> RequestError | None:
-        """A limited wallet may have one non-streaming request, at the process that has its permit."""
+        """A limited wallet may have one non-streaming request, unless another process is known to have its permit."""
         if not self._is_limited(request):
             return None
-        if not self._buffered_stream_counts[request.wallet_id] and not self.awaits_permit(request):
+        if self.needs_permit(request) and self._renew_permit(request.wallet_id).state != "waiting":
             return None
         unpaid_token_count = self._sum_unpaid_tokens(request.wallet_id)
         message = f"the wallet has left non-streaming requests with {unpaid_token_count=}"
         return RequestError("overloaded", f"{message}; send them one at a time, or send stream=true")
 
+    def needs_permit(self, request: NewStream) -> bool:
+        return self._is_limited(request) and not self._buffered_stream_counts[request.wallet_id]
+
     def awaits_permit(self, request: NewStream) -> bool:
         """Ask for the permit if `request` needs it, and return whether this process does not have it yet."""
-        if not self._is_limited(request) or self._buffered_stream_counts[request.wallet_id]:
-            return False
-        return self._renew_permit(request.wallet_id).state != "granted"
+        return self.needs_permit(request) and self._renew_permit(request.wallet_id).state != "granted"
 
     def count_open_stream(self, request: NewStream, change: int) -> None:
         if request.is_non_streaming:
