@@ -15,4 +15,7 @@ class StreamConfig(SchedulingConfig, kw_only=True, frozen=True):
     segment_duration_seconds: Annotated[PositiveSeconds, Meta(le=MAX_SEGMENT_DURATION_SECONDS)] = 30.0
     """How long a journal segment receives new streams. A busy process takes up to twice as long."""
     max_wallet_prompt_bytes: Annotated[int, Meta(gt=0)] = 32 << 20
-    """Per wallet and process: of streams without a reader, and again of stored prompts. Beyond it, requests get 429."""
+    """Per wallet and process: of streams without a reader, and again of stored prompts.
+
+    All wallets together get 32 times as much. Beyond it, requests get 429.
+    """
