@@ -17,3 +17,6 @@ and answers 503 if it cannot. The same mistake was in the report itself, which r
 **Test.** `tests/simulation/billing/test_late_repeats.py`. The first case passes on real processes, for an abandoned and for an expired stream.
 
 **Cost.** One more ledger operation for a replaced stream that had tokens. The refund rests on the client's word, so it uses the wallet's budget.
+
+A later independent test found that a final report now also refunds an expired `background` stream, because only the journal knew that flag. That stays, and the manual says so:
+such a caller can no longer read its answer, and a forged report gains no more than one for any other stream.
