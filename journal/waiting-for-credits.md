@@ -23,6 +23,18 @@ less those sums, pay for its next token. So the last answer to become exhausted 
 
 A service of 0.6.0 would drop the sums when it rewrites a row, so leaders send the mark only from cluster version 3 on.
 
+## Which credits count as spent
+The first version marked every exhausted reservation, on the wrong guess that generated tokens are always charged ([credits-1](bugs/credits-1-discarded-answer-counts-as-spent.md)).
+
+| Option | Verdict |
+|---|---|
+| Never mark a buffered answer | Two of them would wait for each other without end. |
+| Remove the mark when a buffered answer loses its reader | Necessary, but a half-open caller is noticed only after 5 s, and a streaming answer can be refunded too. |
+| **Mark only an answer that waits with a paying caller, and keep a second sum for buffered ones** | Chosen. Only buffered answers count that sum, so they end first. The refused one has no mark, so the others wait for its settlement. |
+
+Among answers of one kind that all wait with their callers, one must end first. If another's caller then leaves before the next periodic round, or is half-open already, that first answer was cut for credits that return.
+Two such states look the same until after the decision. The same holds for a refund after a settlement. A mark also stays while its stream has no leader, or if a delayed copy of its operation follows the removal.
+
 ## Cost
 - Three rows have one more field, of one byte each while it is unset.
 - A waiting answer keeps its worker's slot, and repeats its extension in each periodic round. A paused one no longer does.

@@ -51,7 +51,8 @@ class KeyAccount(Struct, array_like=True, gc=False):
     used_tokens: float = 0.0
     updated_at: float = 0.0
     exhausted_credits: int = 0
-    """As in the wallet."""
+    buffered_credits: int = 0
+    """Both as in the wallet."""
 
     def advance_time(self, unix_time: float) -> None:
         """Call it before the buckets are read or changed. A clock that steps back drains nothing."""

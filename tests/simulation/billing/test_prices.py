@@ -131,10 +131,48 @@ def test_answer_waits_for_credits_that_another_stream_has_only_reserved(availabl
     assert (blocker.end, client.end, get_net_charge(cluster, "small")) == (("stop", 400), ("stop", 300), 700)
 
 
-def test_answers_that_wait_for_each_other_end_when_the_balance_is_spent():
+@pytest.mark.parametrize("departure", ["close", "half_open", "leader_crash"])
+def test_answer_gets_the_credits_of_a_buffered_answer_whose_caller_has_left(departure):
+    cluster = start_cluster(700)
+    client = open_stream(cluster, router=cluster.routers[1])
+    cluster.run_until(lambda: client.token_ids)
+    client.disconnect()
+    buffered = open_stream(cluster, api="chat", is_streaming=False, idempotency_key="a", router=cluster.routers[0])
+    wallet = cluster.ledger.state.wallets["small"]
+    cluster.run_until(lambda: wallet.exhausted_credits)
+
+    if departure == "leader_crash":
+        cluster.routers[0].kill()
+    buffered.disconnect(is_half_open=departure != "close")
+    client.connect(cluster.routers[1])
+    cluster.run_until(lambda: client.end, timeout_seconds=400)
+
+    assert client.end == ("length", 700)
+
+
+def test_buffered_answer_gets_the_credits_of_another_whose_caller_has_left():
+    cluster = start_cluster(700)
+    blocker = open_stream(cluster, max_tokens=300)
+    cluster.run_until(lambda: blocker.token_ids)
+    blocker.disconnect()
+    fields = {"api": "chat", "is_streaming": False}
+    first, second = (open_stream(cluster, idempotency_key=key, **fields) for key in "ab")
+    cluster.run_until(lambda: cluster.ledger.state.wallets["small"].exhausted_credits == 400)
+
+    first.disconnect()
+    cluster.advance_time(1)
+    blocker.cancel()
+    cluster.run_until(lambda: second.end, timeout_seconds=400)
+
+    assert second.end == ("length", 700 - cluster.ledger.get_record(blocker.receipt).charged)
+
+
+@pytest.mark.parametrize("buffered_count", [0, 1, 3])
+def test_answers_that_wait_for_each_other_end_when_the_balance_is_spent(buffered_count):
     cluster = start_cluster(500)
 
-    clients = [open_stream(cluster) for _ in range(3)]
+    clients = [open_stream(cluster, api="chat", is_streaming=False) for _ in range(buffered_count)]
+    clients += [open_stream(cluster) for _ in range(3 - buffered_count)]
     wait_for_settlements(cluster, *clients)
 
     assert ({client.end.reason for client in clients}, get_net_charge(cluster, "small")) == ({"length"}, 500)

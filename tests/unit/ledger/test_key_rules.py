@@ -70,7 +70,26 @@ def test_answer_waits_only_for_credits_that_may_be_released(fields):
     apply_operation(state, Settle(blocker.receipt, 30, None, 0))
     assert [extend(first, 32), extend(second, 32)] == [(38, False), (32, True)]
     assert extend(first, 32) == (38, False), "a delayed copy does not mark the larger reservation"
-    assert [extend(second, 32), extend(first, 38), extend(second, 32)] == [(32, True), (38, False), (32, False)]
+    assert [extend(second, 32), extend(first, 38), extend(second, 32)] == [(32, True), (38, False), (32, True)]
     apply_operation(state, Settle(first.receipt, 38, None, 0))
+    assert extend(second, 32) == (32, False)
     apply_operation(state, WithdrawReservation(second.receipt, "alice"))
     assert (state.wallets["alice"].exhausted_credits, state.keys["alice", "key"].exhausted_credits) == (0, 0)
+
+
+@pytest.mark.parametrize("fields", [{"balance": 64}, {"budget": 64}], ids=["balance", "budget"])
+def test_only_a_buffered_answer_counts_the_credits_of_another_buffered_one_as_spent(fields):
+    state = create_state(**fields)
+    first, second = (build_reserve(1000, is_extendable=True, allows_partial=True) for _ in range(2))
+    assert [apply_operation(state, item).reserved for item in (first, second)] == [32, 32]
+
+    def check_wait(reserve, *, is_buffered):
+        return apply_operation(state, ExtendReservation(reserve.receipt, "alice", 32, True, is_buffered)).may_grow_later
+
+    assert check_wait(first, is_buffered=True)
+    assert not check_wait(second, is_buffered=True)
+    assert check_wait(second, is_buffered=False)
+    assert not check_wait(first, is_buffered=True), "the buffered answer ends first"
+    apply_operation(state, ExtendReservation(second.receipt, "alice", 0))
+    for account in (state.wallets["alice"], state.keys["alice", "key"]):
+        assert (account.exhausted_credits, account.buffered_credits) == (0, 0)

@@ -165,37 +165,48 @@ def _resize_reservation(state: LedgerState, record: ReceiptRecord, token_count: 
 
 
 def extend_reservation(state: LedgerState, operation: ExtendReservation) -> ReserveResult:
-    """A delayed copy can only reserve more, which the settlement releases."""
+    """A delayed copy can reserve more, which the settlement releases. A waiting answer repeats its operation."""
     record = state.receipts.get(decode_receipt(operation.receipt))
     if record is None or (record.state, record.wallet_id) != ("reserved", operation.wallet_id):
         return ReserveResult("invalid")
     _extend_past(state, record, operation.token_count)
     result = ReserveResult("reserved", record.reserved, None, record.reserved_token_count, record.max_tokens)
     if operation.is_exhausted and record.get_reserved_token_count() <= operation.token_count < record.max_tokens:
-        if not record.is_exhausted:
-            _set_exhausted(state, record, True)
-            state.changes.extended_receipts.append(record)
         next_charge = (record.price or DEFAULT_PRICE).compute_charge(operation.token_count + 1)
-        result.may_grow_later = record.reserved + _count_unspent_credits(state, record) >= next_charge
+        result.may_grow_later = _count_unspent_credits(state, record, is_buffered=operation.is_buffered) >= next_charge
+    # A refused answer gets no mark, so the others wait for its settlement, which may discard or refund it.
+    is_buffered = result.may_grow_later and operation.is_buffered
+    if (record.is_exhausted, record.is_buffered) != (result.may_grow_later, is_buffered):
+        _set_exhausted(state, record, result.may_grow_later, is_buffered=is_buffered)
+        state.changes.extended_receipts.append(record)
     return result
 
 
-def _set_exhausted(state: LedgerState, record: ReceiptRecord, is_exhausted: bool) -> None:
+def _set_exhausted(state: LedgerState, record: ReceiptRecord, is_exhausted: bool, *, is_buffered: bool = False) -> None:
     """Change `record.is_exhausted`. Without that mark, two answers could wait for each other's credits."""
-    record.is_exhausted, amount = is_exhausted, record.reserved if is_exhausted else -record.reserved
     wallet = state.changes.wallets[record.wallet_id] = state.wallets[record.wallet_id]
-    wallet.exhausted_credits += amount
+    accounts: list[Wallet | KeyAccount] = [wallet]
     if record.is_key_limited:
-        change_receipt_key(state, record).exhausted_credits += amount
+        accounts.append(change_receipt_key(state, record))
+    for account in accounts:
+        account.exhausted_credits += (is_exhausted - record.is_exhausted) * record.reserved
+        account.buffered_credits += (is_buffered - record.is_buffered) * record.reserved
+    record.is_exhausted, record.is_buffered = is_exhausted, is_buffered
 
 
-def _count_unspent_credits(state: LedgerState, record: ReceiptRecord) -> int:
-    """Return what would be available to `record` if every stream that is not exhausted released all its credits."""
+def _count_unspent_credits(state: LedgerState, record: ReceiptRecord, *, is_buffered: bool) -> int:
+    """Return what `record` could reserve in total if every other stream that it may wait for released its credits."""
+
+    def count_spent_credits(account: Wallet | KeyAccount) -> int:
+        credit_count = account.exhausted_credits - record.is_exhausted * record.reserved
+        buffered_count = account.buffered_credits - record.is_buffered * record.reserved
+        return credit_count if is_buffered else credit_count - buffered_count
+
     wallet = state.wallets[record.wallet_id]
-    credit_count = wallet.balance - wallet.exhausted_credits
+    credit_count = wallet.balance - count_spent_credits(wallet)
     if record.is_key_limited and (key := find_limited_key(state, record.wallet_id, record.key_id)):
         remainder, _ = key.limit_credits(wallet.balance, credit_count)
-        credit_count = min(credit_count, remainder - key.exhausted_credits)
+        credit_count = min(credit_count, remainder - count_spent_credits(key))
     return credit_count
 
 

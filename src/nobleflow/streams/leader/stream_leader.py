@@ -114,7 +114,7 @@ class StreamLeader:
         self._reservation: PartialReservation | None = None
         if 0 < reserved_token_count < max_tokens:
             self._reservation = PartialReservation(
-                context.ledger, context.cluster_version, state.opening, reserved_token_count, max_tokens
+                context.ledger, context.cluster_version, state, self._caller, reserved_token_count, max_tokens
             )
             self._writer.set_reserved_end(self._reservation.token_count)
         self._handoff = Handoff(context.handoffs, StreamView(segment, state, self._writer.row, context.grammars), now)
@@ -370,6 +370,8 @@ class StreamLeader:
                 refusing_worker_ids=self._handoff.list_refusing_workers() if is_refused else (),
             )
         self._segment.append_record(end)
+        if self._reservation:
+            self._reservation.remove_mark(self._receive_extension)
 
     def _is_payee_revoked(self, payee: Assignment) -> bool:
         """One valid secret suffices, so the order of the reports from a worker's connections does not matter."""
@@ -601,6 +603,8 @@ class StreamLeader:
             self._handoff.set_slot_priority(Priority.UNREAD, caller.compute_unread_seconds(now), now)
         else:
             self._handoff.set_slot_priority(Priority.HANDOFF, 0.0, now)
+        if self._reservation and not self._reservation.has_payer:
+            self._reservation.remove_mark(self._receive_extension)
         is_billed = caller.slot_state is SlotState.BILLED and not (self._reservation and self._writer.awaits_credits)
         self._apply_event(Event.CONSUMER_PRESENT if is_billed else Event.CONSUMER_ABSENT, now)
         if self._phase is Phase.PAUSED:
