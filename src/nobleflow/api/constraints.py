@@ -107,19 +107,21 @@ class Constraints:
         self._parameters = [_minify_schema(function.parameters) or _NO_PARAMETERS for function in self._functions]
 
     def list_hashed_fields(self) -> list[object]:
-        fields = [
+        fields: list[object] = [
             self.schema,
             self._list_tools(),
             self.is_call_required,
             self._allowed_names,
             self.allows_parallel_calls,
         ]
-        strict_names = [function.name for function in self._functions if function.strict]
-        return (
-            [*fields, strict_names]
-            if strict_names and self._cluster_version >= EXTENDED_HASH_CLUSTER_VERSION
-            else [*fields]
-        )
+        if self._cluster_version >= EXTENDED_HASH_CLUSTER_VERSION:
+            if strict_names := [function.name for function in self._functions if function.strict]:
+                fields.append(strict_names)
+            # It is otherwise equal to a forced function. That is more common, so it keeps the hash of version 2.
+            is_single_required = self.is_call_required and len(self._allowed_names or ()) == 1
+            if is_single_required and self.allows_parallel_calls and not self._is_function_forced:
+                fields.append({"tool_choice": "allowed_tools"})
+        return fields
 
     def apply_model(self, model: ModelConfig, reasoning: ReasoningFormat | None) -> CompileGrammar | None:
         """Return None if the answer is free text. Raise RequestError unless `model` can follow the request."""

@@ -419,6 +419,26 @@ async def test_key_of_a_lenient_request_conflicts_with_a_strict_one(api, sdk, cl
     assert statuses == [200, 200, expected_status]
 
 
+@pytest.mark.parametrize(
+    ("cluster_version", "allows_parallel_calls", "expected_status"), [(2, True, 200), (3, True, 409), (3, False, 200)]
+)
+async def test_key_of_a_forced_function_conflicts_with_a_choice_that_allows_several_calls(
+    api, sdk, cluster_version, allows_parallel_calls, expected_status
+):
+    api.stream_service.set_answer("Hi")
+    forced = {"type": "function", "function": {"name": "greet"}}
+    allowed = {"type": "allowed_tools", "allowed_tools": {"mode": "required", "tools": [forced]}}
+    body = REQUEST | {"tools": [define_tool("greet", PERSON)], "parallel_tool_calls": allows_parallel_calls}
+    statuses = []
+    for version, choice in ((2, forced), (cluster_version, forced), (cluster_version, allowed)):
+        api.context.cluster_version.value = version
+        response = await api.send_request(
+            "POST", "/v1/chat/completions", json=body | {"tool_choice": choice}, headers={"Idempotency-Key": "a"}
+        )
+        statuses.append(response.status)
+    assert statuses == [200, 200, expected_status]
+
+
 async def test_message_of_a_plain_native_stream_separates_the_reasoning(api, sdk):
     set_answer(api, "<think>\nA greeting.</think>\n\nHello.", reasoning=REASONING_FORMATS[1])
     await (await api.send_request("POST", "/v1/streams", json=REQUEST)).read()
