@@ -161,10 +161,10 @@ def test_buffered_answer_gets_the_credits_of_another_whose_caller_has_left():
 
     first.disconnect()
     cluster.advance_time(1)
-    blocker.cancel()
+    blocker.connect()
     cluster.run_until(lambda: second.end, timeout_seconds=400)
 
-    assert second.end == ("length", 700 - cluster.ledger.get_record(blocker.receipt).charged)
+    assert second.end == ("length", 400)
 
 
 @pytest.mark.parametrize("buffered_count", [0, 1, 3])
