@@ -1,5 +1,6 @@
 """The JSON documents of the operator's routes, which the routers write and the command line reads."""
 
+from collections.abc import Collection
 from typing import Literal
 
 from msgspec import Struct
@@ -118,6 +119,20 @@ class ClusterStatus(Struct):
     """With `ledger_nodes`, if a model has audits and the ledger answers."""
     audit_error: str | None = None
     """With `ledger_nodes`, why the answers of such a model are not being audited."""
+    forgotten_router_ids: list[str] = []
+    """They have been down for `member_retention_seconds`, and have not been retired."""
+
+    def find_minority_reason(self, excluded_ids: Collection[str]) -> str | None:
+        """Return why the answering router may be cut off: it does not reach most routers outside `excluded_ids`."""
+        running_ids = {router.router_id for router in self.routers if router.state != "down"}
+        known_ids = {*(router.router_id for router in self.routers), *self.forgotten_router_ids}
+        silent_ids = sorted(known_ids.difference(running_ids, excluded_ids))
+        if not silent_ids or len(running_ids.difference(excluded_ids)) > len(silent_ids):
+            return None
+        return (
+            f"router_id={self.answering_router_id!r} may be cut off, because it does not reach {silent_ids}; "
+            "restore the network, or name each one that is powered off in `nobleflow drain --powered-off`"
+        )
 
     def has_config_problem(self) -> bool:
         """A setting that awaits a restart is none: it is the usual state before a rolling restart."""

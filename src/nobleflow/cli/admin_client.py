@@ -70,14 +70,23 @@ class AdminClient:
         for url in urls:
             with contextlib.suppress(ConfigError):
                 check_encryption(url, allow_plaintext=self._allow_plaintext)
-                self.router_urls.append(url)
+                self.router_urls = list(dict.fromkeys([*self.router_urls, url]))
+
+    def prefer_router_url(self, url: str) -> None:
+        self.router_urls = list(dict.fromkeys([url, *self.router_urls]))
 
     def send_request(
-        self, method: str, path: str, document_type: type[Document], timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+        self,
+        method: str,
+        path: str,
+        document_type: type[Document],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        *,
+        urls: list[str] | None = None,
     ) -> Document:
-        """Return the answer of the first router that is reachable and does not answer 5xx."""
+        """Return the answer of the first of `urls`, or of all routers, that is reachable and does not answer 5xx."""
         failures = []
-        for url in self.router_urls:
+        for url in urls or self.router_urls:
             request = urllib.request.Request(url + path, method=method)
             request.add_unredirected_header("Authorization", self._authorization)
             try:

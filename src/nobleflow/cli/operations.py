@@ -26,8 +26,10 @@ from nobleflow.cli.common import (
     print_json,
     print_record,
     print_table,
+    split_list,
 )
 from nobleflow.cli.option_groups import expand_option_groups
+from nobleflow.cli.router_views import fetch_majority_status, find_answering_routers
 from nobleflow.network.errors import ConfigError
 
 QUORUM_TIMEOUT_SECONDS = 10.0
@@ -121,6 +123,12 @@ def drain_router(
     admin: AdminAccess,
     router_id: Annotated[str | None, typer.Argument(help="Default: the router at --router-url.")] = None,
     timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for the exit and the copies.")] = 3660,
+    powered_off: Annotated[
+        str,
+        typer.Option(
+            help="Comma-separated ids of other routers that are powered off. Needed if half or more are down."
+        ),
+    ] = "",
     force: ForceOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -133,20 +141,23 @@ def drain_router(
         raise ConfigError("name the router to drain, or give exactly one --router-url")
     status = _get_status(client)
     router_id = router_id or status.answering_router_id
+    client.add_router_urls(router.url for router in status.routers if router.router_id != router_id)
+    powered_off_ids = split_list(powered_off)
+    excluded_ids = [router_id, *powered_off_ids]
+    status = fetch_majority_status(client, excluded_ids)
     others = [router for router in status.routers if router.router_id != router_id]
     if not force:
         serving_count = sum(router.state == "serving" for router in others)
         prompt = f"{serving_count} of the {len(others)} other routers are serving. Drain and stop {router_id!r}?"
         typer.confirm(prompt, abort=True, err=True)
     path = f"/admin/routers/{quote(router_id, safe='')}"
-    client.add_router_urls(router.url for router in others)
     deadline = time.monotonic() + timeout_seconds
 
     def wait_for_status(
         is_expected: Callable[[ClusterStatus], bool], failure: str, *, needs_quorum: bool = True
-    ) -> None:
+    ) -> ClusterStatus:
         had_quorum_at = time.monotonic()
-        while not is_expected(status := _get_status(client)):
+        while not is_expected(status := fetch_majority_status(client, excluded_ids)):
             if not (needs_quorum and status.totals.unavailable_segment_count):
                 had_quorum_at = time.monotonic()
             if time.monotonic() > had_quorum_at + QUORUM_TIMEOUT_SECONDS:
@@ -157,18 +168,34 @@ def drain_router(
             if time.monotonic() > deadline:
                 raise CommandError(f"{failure} after {timeout_seconds=}")
             time.sleep(0.2)
+        return status
 
-    if _is_running(status, router_id):
-        wait_for_status(
+    def wait_for_verified_state() -> bool:
+        """Return whether the router runs. Raise CommandError if it answers this command, but the others miss it."""
+        rejoin_deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+        while not _is_running(status := fetch_majority_status(client, excluded_ids), router_id):
+            if not find_answering_routers(client, status, excluded_ids).keys() - _list_running_ids(status):
+                return False
+            if time.monotonic() > rejoin_deadline:
+                raise CommandError(
+                    f"one of router_ids={excluded_ids} is running, but router_id={status.answering_router_id!r} does "
+                    "not reach it; restore the network or power it off, keep its disk, and repeat this"
+                )
+            time.sleep(0.2)
+        return True
+
+    while wait_for_verified_state():
+        status = wait_for_status(
             lambda status: _can_stop(status, router_id), f"{router_id=} keeps running, because the others lack copies"
         )
-        client.send_request("POST", f"{path}/drain", DrainResult)
-    wait_for_status(
-        lambda status: not _is_running(status, router_id), f"{router_id=} is still running", needs_quorum=False
-    )
-    result = client.send_request("DELETE", path, DrainResult)
-    wait_for_status(lambda status: _is_independent(status, router_id), f"some streams still need {router_id=}")
-    if _count_running_routers(_get_status(client)) < MIN_ROUTER_COUNT:
+        if _is_running(status, router_id):
+            client.send_request("POST", f"{path}/drain", DrainResult)
+        wait_for_status(
+            lambda status: not _is_running(status, router_id), f"{router_id=} is still running", needs_quorum=False
+        )
+    result = client.send_request("DELETE", f"{path}?powered_off={_join_ids(powered_off_ids)}", DrainResult)
+    status = wait_for_status(lambda status: _is_independent(status, router_id), f"some streams still need {router_id=}")
+    if _count_running_routers(status) < MIN_ROUTER_COUNT:
         typer.echo(f"Fewer than {MIN_ROUTER_COUNT} routers serve, so streams lack a copy until one starts.", err=True)
     print_record(result, as_json=as_json)
 
@@ -223,6 +250,7 @@ def force_close_segment(
     while result.outcome == "needs_confirmation":
         question = "Interrupt the segment's open streams?"
         if missing_ids := result.missing_router_ids:
+            _refuse_running_members(client, missing_ids)
             typer.echo(
                 f"Missing members: {', '.join(missing_ids)}. They must be powered off, not paused or cut off, "
                 "or a stream can get two endings.",
@@ -231,9 +259,23 @@ def force_close_segment(
             question = "Are they powered off, and should the segment's open streams be interrupted?"
         if not force:
             typer.confirm(question, abort=True, err=True)
-        confirmed_path = f"{path}?powered_off={quote(','.join(missing_ids), safe='')}"
+        confirmed_path = f"{path}?powered_off={_join_ids(missing_ids)}"
         result = client.send_request("POST", confirmed_path, ForceCloseResult, FORCE_CLOSE_TIMEOUT_SECONDS)
     print_record(result, as_json=as_json)
+
+
+def _refuse_running_members(client: AdminClient, missing_ids: list[str]) -> None:
+    """Only a member that the answering router reports as down is probed. That router refuses for the others itself."""
+    status = _get_status(client)
+    if urls := find_answering_routers(client, status, set(missing_ids) - _list_running_ids(status)):
+        raise CommandError(
+            f"router_ids={sorted(urls)} are running, but router_id={status.answering_router_id!r} does not reach them; "
+            f"nothing was changed; restore the network, power them off, or use --router-url {min(urls.values())}"
+        )
+
+
+def _join_ids(router_ids: list[str]) -> str:
+    return quote(",".join(router_ids), safe="")
 
 
 def _count_running_routers(status: ClusterStatus) -> int:
@@ -253,6 +295,8 @@ def _can_stop(status: ClusterStatus, router_id: str) -> bool:
 
 def _is_independent(status: ClusterStatus, retired_id: str) -> bool:
     """With too few routers for three copies, each must have every segment, and the retired one must be no voter."""
+    if _is_running(status, retired_id):
+        return False
     if any(router.state == "draining" for router in status.routers):
         return False  # `status.totals` counts the copies of that router, which is about to exit.
     if (running_count := _count_running_routers(status)) < MIN_ROUTER_COUNT:
@@ -263,7 +307,11 @@ def _is_independent(status: ClusterStatus, retired_id: str) -> bool:
 
 
 def _is_running(status: ClusterStatus, router_id: str) -> bool:
-    return any(router.router_id == router_id and router.state != "down" for router in status.routers)
+    return router_id in _list_running_ids(status)
+
+
+def _list_running_ids(status: ClusterStatus) -> set[str]:
+    return {router.router_id for router in status.routers if router.state != "down"}
 
 
 def _get_status(client: AdminClient) -> ClusterStatus:

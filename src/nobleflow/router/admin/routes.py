@@ -10,7 +10,7 @@ from nobleflow.api.authentication import authorize_admin, authorize_metrics
 from nobleflow.api.context import ApiContext
 from nobleflow.api.http.messages import Response
 from nobleflow.api.ledger_calls import call_ledger
-from nobleflow.api.operations import DrainResult, RevocationReport
+from nobleflow.api.operations import ClusterStatus, DrainResult, RevocationReport
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, Route
 from nobleflow.cluster.interface import ProcessInfo
@@ -99,6 +99,14 @@ class AdminApi:
 
     async def _get_cluster_status(self, request: Request) -> Response:
         authorize_admin(request)
+        status = await self._build_cluster_status()
+        if request.head.query.get("ledger_nodes") == "true":
+            status.ledger_nodes = await self._version_api.probe_ledger_nodes()
+            status.audits, status.audit_error = await audit_routes.read_backlog(self._context)
+        status.cluster_version = self._version_api.cluster_version.value
+        return build_json_response(status)
+
+    async def _build_cluster_status(self) -> ClusterStatus:
         peers = self._membership.list_peers()
         processes = [self._context.process, *(peer.info for peer in peers if not peer.is_retired)]
         statuses = await self._collect_statuses([info.process_id for info in processes])
@@ -106,11 +114,8 @@ class AdminApi:
         inventory_faults = await self._find_inventory_faults(reports)
         faults = await self._find_segment_faults(reports)
         status = build_cluster_status(self._context.process.router_id, reports, faults, inventory_faults)
-        if request.head.query.get("ledger_nodes") == "true":
-            status.ledger_nodes = await self._version_api.probe_ledger_nodes()
-            status.audits, status.audit_error = await audit_routes.read_backlog(self._context)
-        status.cluster_version = self._version_api.cluster_version.value
-        return build_json_response(status)
+        status.forgotten_router_ids = self._membership.list_forgotten_routers()
+        return status
 
     async def _find_segment_faults(self, reports: list[ProcessReport]) -> SegmentFaults:
         """Ask again about each fault, because a segment opens and expires at different times on its members."""
@@ -187,6 +192,9 @@ class AdminApi:
     async def _retire_router(self, request: Request) -> Response:
         authorize_admin(request)
         router_id = request.path_parameters["router_id"]
+        powered_off_ids = request.head.query.get("powered_off", "").split(",")
+        if reason := (await self._build_cluster_status()).find_minority_reason([router_id, *powered_off_ids]):
+            raise RequestError("unavailable", reason)
         process_ids = [
             info.process_id for info in self._list_processes(only_alive=False) if info.router_id == router_id
         ]
