@@ -1,5 +1,6 @@
 """Secrets and certificates change while the cluster runs, as docs/runbook.md describes, and the fleet stays."""
 
+import os
 import re
 import shutil
 import signal
@@ -7,11 +8,13 @@ import ssl
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from benchmarks.ledger_load import TIMEOUT_SECONDS, wait_until_fully_replicated
 from nobleflow.localcluster.certificates import CertificateAuthority
 from nobleflow.network.certificates import fetch_expiry_time, read_expiry_time
 from nobleflow.network.secrets_file import read_secrets
 from nobleflow.protocol.credentials import sign_worker_credential, verify_worker_credential
 from tests.support.integration.commands import run_json_command
+from tests.support.integration.ledger_scenarios import start_ledger
 from tests.support.integration.operations import list_events, rotate_signing_secret, wait_for_totals
 from tests.support.integration.probe import ENDLESS, ProbeFactory
 from tests.support.waiting import wait_until
@@ -131,3 +134,21 @@ async def test_ledger_service_refuses_a_renewal_of_an_unknown_authority(
 
     await wait_until(lambda: "is not trusted" in ledger.read_log())
     assert await fetch_expiry_time(ledger.address, cluster.tls_context) == expiry_time
+
+
+async def test_ledger_node_keeps_its_certificate_when_it_restarts_its_servers(start_cluster, tmp_path: Path) -> None:
+    cluster, (*_, node) = await start_ledger(start_cluster, tls=True)
+    cert_file = get_path_option(node, "--tls-cert-file")
+    expiry_time = read_expiry_time(cert_file)
+    certificates = CertificateAuthority(tmp_path / "unknown").issue_certificate("node", "IP:127.0.0.1")
+    shutil.copy(certificates.cert_file, cert_file)
+    shutil.copy(certificates.key_file, get_path_option(node, "--tls-key-file"))
+    await wait_until(lambda: "certificates not reloaded" in node.read_log())
+    start_count = node.read_log().count("ledger service listening")
+
+    os.kill(int((node.data_directory / "servers/postgres/postmaster.pid").read_text().split()[0]), signal.SIGKILL)
+
+    await wait_until(lambda: node.read_log().count("ledger service listening") > start_count, TIMEOUT_SECONDS)
+    await wait_until_fully_replicated(cluster)
+    assert await fetch_expiry_time(node.address, cluster.tls_context) == expiry_time
+    assert [item.process for item in node.pop_unplanned_exits()] == ["postgres"]

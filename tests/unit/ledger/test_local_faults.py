@@ -3,14 +3,19 @@
 import asyncio
 import contextlib
 import errno
+import shutil
 import subprocess
+import threading
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from nobleflow.ledger.node import supervisor, wal_archive
+from nobleflow.ledger.node.clone import replace_database
 from nobleflow.ledger.node.config import NodeConfig
+from nobleflow.ledger.node.history import read_history
 from nobleflow.ledger.node.launcher import ServerError
 from nobleflow.ledger.node.recovery import NodeStatus
 from nobleflow.ledger.node.replication import Replication
@@ -49,7 +54,7 @@ async def test_node_writes_nothing_to_its_database_while_the_disk_is_full(config
     monkeypatch.setattr(supervisor, "free_wal_space", AsyncMock())
     paths = set(config.postgres_directory.rglob("*"))
 
-    attempt = supervisor.Attempt(config, Mock(get_ledger_secrets=lambda: ["secret"]), Mock())
+    attempt = supervisor.Attempt(config, Mock(get_ledger_secrets=lambda: ["secret"]), Mock(), Mock())
     async with run_task(attempt._run_servers(Mock(), Mock())):
         await wait_until(lambda: "free_bytes=0" in (attempt._status.waiting_reason or ""))
 
@@ -133,3 +138,51 @@ async def test_running_node_removes_only_as_many_archived_segments_as_its_disk_n
         await wait_until(lambda: False in check_results)
 
     assert {path.name for path in directory.glob("?" * 24)} == set(SEGMENT_NAMES[1:])
+
+
+@pytest.mark.parametrize("supports_links", [True, False])
+async def test_unarchived_files_outlast_two_clones_and_are_a_fault_until_archived(
+    config, tmp_path, monkeypatch, supports_links
+):
+    async def run_tool(command):
+        if subprocess.call(command, stderr=subprocess.DEVNULL):
+            raise ServerError("the command failed")
+
+    if not supports_links:
+        monkeypatch.setattr(Path, "hardlink_to", Mock(side_effect=OSError(errno.EXDEV, "another file system")))
+    directory, status = config.postgres_directory, NodeStatus(attempt_id="a")
+    markers = [f"{SEGMENT_NAMES[0]}.done", f"{SEGMENT_NAMES[1]}.ready"], [f"{SEGMENT_NAMES[2]}.ready"]
+    for names in markers:
+        (directory / "pg_wal/archive_status").mkdir(exist_ok=True)
+        for marker in [directory / "pg_wal/archive_status" / name for name in names]:
+            marker.touch()
+            (directory / "pg_wal" / marker.stem).write_text(marker.stem)
+        replace_database(directory, create_database(config.staging_directory, THIRD))
+        shutil.rmtree(config.staging_directory)
+
+    archiver = wal_archive.archive_retained_files(config, Mock(run_tool=run_tool))
+    async with run_task(wal_archive.monitor_archive(config, status)), run_task(archiver):
+        await wait_until(lambda: status.find_fault() == "the WAL archive accepts no files")
+        (tmp_path / "archive").mkdir()
+        await wait_until(lambda: not list(directory.rglob("?" * 24)) and status.find_fault() is None)
+
+    archived_contents = {path.name: path.read_text() for path in (tmp_path / "archive").iterdir()}
+    assert archived_contents == {name: name for name in SEGMENT_NAMES[1:3]}
+
+
+async def test_only_the_next_clone_waits_for_the_removal_of_the_replaced_database(config, monkeypatch):
+    may_finish, history = threading.Event(), read_history(create_database(config.staging_directory, THIRD))
+    monkeypatch.setattr(shutil, "rmtree", lambda *_, **__: may_finish.wait(60))
+    replication = Mock(_config=config, _database=AsyncMock(), _server=AsyncMock(), _load_database=AsyncMock())
+    try:
+        async with asyncio.timeout(30):
+            await Replication._run_clone_step(replication, Mock(primary_copy=Mock(history=history)))
+        replication._load_database.assert_awaited_once()
+        next_clone = asyncio.create_task(Replication._stage_clone(replication, MEMBERS[1]))
+        await asyncio.wait([next_clone], timeout=0.05)
+        replication._database.stage_clone.assert_not_called()
+    finally:
+        may_finish.set()
+
+    await next_clone
+    replication._database.stage_clone.assert_awaited_once()

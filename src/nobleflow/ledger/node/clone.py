@@ -26,6 +26,7 @@ from nobleflow.ledger.node.page_headers import (
     find_zeroed_blocks,
     read_wal_range,
 )
+from nobleflow.ledger.node.retained_wal import retain_unarchived_files
 from nobleflow.ledger.node.server_config import LEDGER_USER
 from nobleflow.network.accepted_files import open_copy
 from nobleflow.network.files import sync_path
@@ -81,7 +82,9 @@ def replace_database(directory: Path, clone_directory: Path, *, is_unreadable: b
 
     An unreadable database may have lost its history files. If the clone does not supersede it, it is renamed and kept.
     """
-    if not is_directory_empty(directory) and not _is_superseded_by_clone(directory, clone_directory):
+    if is_directory_empty(directory) or _is_superseded_by_clone(directory, clone_directory):
+        retain_unarchived_files(directory, clone_directory)
+    else:
         if not is_unreadable:
             raise ReplacementError(f"directory={directory} is kept, because the clone does not continue its history")
         # After the exchange the old database has this name, which nothing removes.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from nobleflow.ledger.node.certificates import TlsFiles
 from nobleflow.ledger.node.clone import ReplacementError, replace_database
-from nobleflow.ledger.node.config import MEMBER_COUNT, NodeConfig
+from nobleflow.ledger.node.config import MEMBER_COUNT, Member, NodeConfig
 from nobleflow.ledger.node.damaged_pages import demote_damaged_primary
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.election import (
@@ -80,6 +80,8 @@ class Replication:
         self._exchange = VoterExchange(config, voter, status, session, feed)
         self._role: PrimaryRole | StandbyRole | CloneRole | None = None
         self._steps: asyncio.Task[None] | None = None
+        self._removal: asyncio.Task[None] | None = None
+        """Of the database that the last clone has replaced."""
         self._stall_detector = StallDetector()
         self._has_served = has_own_commits
         self._has_cloned = False
@@ -280,10 +282,15 @@ class Replication:
 
     def _start_clone(self, name: str, primary: ReadableCopy, reason: str) -> None:
         self._config.single_copy_file.unlink(missing_ok=True)
-        clone = asyncio.create_task(self._database.stage_clone(self._exchange.links[name].member))
+        clone = asyncio.create_task(self._stage_clone(self._exchange.links[name].member))
         clone.add_done_callback(lambda _: self._exchange.has_changed.set())
         self._enter_role(CloneRole(clone, primary))
         self._report_waiting(f"{reason}; cloning it again" if self._exchange.voter.copy != EmptyCopy() else reason)
+
+    async def _stage_clone(self, primary: Member) -> None:
+        if self._removal:
+            await asyncio.shield(self._removal)  # Both use the staging directory.
+        await self._database.stage_clone(primary)
 
     async def _run_clone_step(self, role: CloneRole) -> None:
         own, staging_directory = self._exchange.voter, self._config.staging_directory
@@ -314,7 +321,8 @@ class Replication:
             raise ServerError(str(error)) from error
         self._has_cloned = True
         await self._load_database()
-        await asyncio.to_thread(shutil.rmtree, staging_directory, ignore_errors=True)
+        # The primary may have no other standby, so its commits must not wait for this.
+        self._removal = asyncio.create_task(asyncio.to_thread(shutil.rmtree, staging_directory, ignore_errors=True))
 
     async def _cancel_clone(self) -> None:
         if isinstance(self._role, CloneRole):

@@ -25,11 +25,11 @@ logger = logging.getLogger(__name__)
 
 
 class ServiceProcess:
-    def __init__(self, config: NodeConfig, tls: TlsFiles, status: NodeStatus) -> None:
+    def __init__(self, config: NodeConfig, tls: TlsFiles, status: NodeStatus, accepted_files: AcceptedFiles) -> None:
         self.is_startable = False
         """Whether the last completed start of the service ended with a listening socket."""
         self._status = status
-        self._accepted_files = AcceptedFiles.create_empty()
+        self._accepted_files = accepted_files
         self._command = [
             *("setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "nobleflow", "ledger", "serve"),
             f"--host={config.member.host}",

@@ -25,7 +25,13 @@ from nobleflow.ledger.node.status import HeartbeatFeed, create_session, serve_st
 from nobleflow.ledger.node.subreaper import adopt_orphans, kill_descendants
 from nobleflow.ledger.node.version1.formation import ELECTION_VERSION
 from nobleflow.ledger.node.version1.servers import PatroniServers
-from nobleflow.ledger.node.wal_archive import free_wal_space, maintain_free_space, monitor_archive
+from nobleflow.ledger.node.wal_archive import (
+    archive_retained_files,
+    free_wal_space,
+    maintain_free_space,
+    monitor_archive,
+)
+from nobleflow.network.accepted_files import AcceptedFiles
 from nobleflow.network.version_file import load_cluster_version
 
 _MONITOR_INTERVAL_SECONDS = 0.5
@@ -54,9 +60,10 @@ async def run_node(config: NodeConfig) -> None:
     adopt_orphans()
     with lock_directory(config.data_directory) as lock_descriptor:
         launcher = Launcher(config, lock_descriptor)
+        accepted_files = AcceptedFiles.create_empty()  # It outlives each attempt, so none installs a refused renewal.
         while not stop_requested.is_set():
             try:
-                await Attempt(config, rotation, launcher).run(stop_requested)
+                await Attempt(config, rotation, launcher, accepted_files).run(stop_requested)
             except ExceptionGroup as errors:
                 # Also after an unexpected error: a restart is always safe, and an exit can stop the other two nodes.
                 _, unexpected = errors.split(ServerError)
@@ -78,7 +85,9 @@ def _describe_error(error: BaseException) -> str:
 class Attempt:
     """One life of the node. It knows nothing of the previous one but what the peers tell it."""
 
-    def __init__(self, config: NodeConfig, rotation: SecretRotation, launcher: Launcher) -> None:
+    def __init__(
+        self, config: NodeConfig, rotation: SecretRotation, launcher: Launcher, accepted_files: AcceptedFiles
+    ) -> None:
         self._config = config
         self._rotation = rotation
         self._launcher = launcher
@@ -91,7 +100,7 @@ class Attempt:
         self._status.has_damaged_page = load_damage_mark(config)
         self._tls = write_certificates(config.tls_directory, rotation.get_ledger_secrets(), config.member.host)
         write_access_rules(config, self._tls)
-        self._service = ServiceProcess(config, self._tls, self._status)
+        self._service = ServiceProcess(config, self._tls, self._status, accepted_files)
         self._database = LocalDatabase(config, self._tls, launcher)
         prepare_server_directory(config.server_directory)
 
@@ -115,6 +124,7 @@ class Attempt:
                 group.create_task(self._run_servers(session, feed)),
                 group.create_task(self._monitor_local_faults()),
                 group.create_task(monitor_archive(self._config, self._status)),
+                group.create_task(archive_retained_files(self._config, self._launcher)),
                 group.create_task(maintain_free_space(self._config, self._database, self._has_low_disk_space)),
             ]
             await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)

@@ -12,6 +12,7 @@ from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.launcher import Launcher, ServerError
 from nobleflow.ledger.node.recovery import NodeStatus
+from nobleflow.ledger.node.retained_wal import list_ready_markers, list_retained_files
 
 CHECK_INTERVAL_SECONDS = 1.0
 STALL_TIMEOUT_SECONDS = 10.0
@@ -29,9 +30,30 @@ async def monitor_archive(config: NodeConfig, status: NodeStatus) -> None:
     oldest_markers: list[Path] = []
     stall_seconds = 0.0
     while has_archive(config):
-        markers = (await asyncio.to_thread(sorted, config.postgres_directory.glob("pg_wal/archive_status/*.ready")))[:1]
+        markers = (await asyncio.to_thread(_list_waiting_files, config.postgres_directory))[:1]
         stall_seconds = stall_seconds + CHECK_INTERVAL_SECONDS if markers and markers == oldest_markers else 0.0
         oldest_markers, status.has_stalled_archive = markers, stall_seconds >= STALL_TIMEOUT_SECONDS
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+def _list_waiting_files(directory: Path) -> list[Path]:
+    return list_retained_files(directory) or list_ready_markers(directory)
+
+
+async def archive_retained_files(config: NodeConfig, launcher: Launcher) -> None:
+    """Archive and remove the files that a clone has retained from the database it replaced, until cancelled."""
+    logged_reason = None
+    while True:
+        try:
+            for path in await asyncio.to_thread(list_retained_files, config.postgres_directory):
+                if has_archive(config):
+                    await _run_archive_command(config, launcher, path)
+                path.unlink(missing_ok=True)
+                logged_reason = None
+        except (ServerError, OSError) as error:
+            if (reason := type(error).__name__) != logged_reason:
+                logged_reason = reason
+                logger.warning("the WAL of a replaced database cannot be archived", extra={"reason": str(error)})
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
 
@@ -89,12 +111,16 @@ async def _list_old_segments(config: NodeConfig, database: LocalDatabase) -> lis
 async def _archive_and_remove(config: NodeConfig, launcher: Launcher, path: Path) -> None:
     """A segment without the mark `done` may lack `ready` too, because the disk was full."""
     if not _is_archived(path):
-        if not (template := config.postgres_parameters.get("archive_command")):
-            raise ServerError(f"segment={path.name} is not archived, and postgres_parameter has no archive_command")
-        values = {"%p": f"pg_wal/{path.name}", "%f": path.name, "%%": "%"}
-        command = re.sub("%[pf%]", lambda match: values[match[0]], template)
-        await launcher.run_tool(["sh", "-c", f"cd {shlex.quote(str(config.postgres_directory))} || exit\n{command}"])
+        await _run_archive_command(config, launcher, path)
     _remove_segment(path)
+
+
+async def _run_archive_command(config: NodeConfig, launcher: Launcher, path: Path) -> None:
+    if not (template := config.postgres_parameters.get("archive_command")):
+        raise ServerError(f"segment={path.name} is not archived, and postgres_parameter has no archive_command")
+    values = {"%p": str(path.relative_to(config.postgres_directory)), "%f": path.name, "%%": "%"}
+    command = re.sub("%[pf%]", lambda match: values[match[0]], template)
+    await launcher.run_tool(["sh", "-c", f"cd {shlex.quote(str(config.postgres_directory))} || exit\n{command}"])
 
 
 def _is_archived(path: Path) -> bool:
