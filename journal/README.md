@@ -105,6 +105,8 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Steal time on the ledger](ledger-steal-time.md) | The latency and the highest rate while the primary has half of its CPU time |
 | [Retention](ledger-retention.md) | Deleting old receipts without losing the audit or charging twice |
 | [Wrong clocks](ledger-clocks.md) | Expiry by running time, and receipts dated by the ledger |
+| [Retained WAL](retained-wal.md) | Archiving the files of a database that a clone has replaced |
+| [Commands in partitions](commands-in-partitions.md) | Why `drain` needs a majority, and asks an absent router itself |
 | [Final refusals](ledger-final-refusals.md) | Fencing the copies that a paused service holds |
 | [Schema 2](ledger-schema-2.md) | Refunds, payouts and reports without slowing settlements |
 | [Revocation confirmation](revocation-confirmation.md) | Pay decided by END alone, and a revocation that succeeds only once every router has it |

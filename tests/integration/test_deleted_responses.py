@@ -4,25 +4,9 @@ import asyncio
 
 import pytest
 
+from nobleflow.protocol.ledger import FindDeletions
+from tests.support.integration.stored_responses import delete_response, fetch_read_statuses, store_response
 from tests.support.waiting import wait_until
-
-
-async def store_response(probe):
-    """Return the id of a settled response whose segment has closed on all three routers."""
-    await probe.add_scripted_worker(probe.cluster.routers[0])
-    stream = probe.create_stream(5, router=probe.cluster.routers[0])
-    await stream.wait_for_end()
-    await probe.wait_for_segment_phase(stream, "closed")
-    return stream.receipt
-
-
-async def fetch_read_statuses(probe, router, receipt):
-    paths = [f"/v1/responses/{receipt}", f"/v1/responses/{receipt}?stream=true", f"/v1/streams/{receipt}"]
-    headers, statuses = {"Authorization": f"Bearer {probe.wallet.api_key}"}, set()
-    for path in paths:
-        async with probe.session.get(router.url + path, headers=headers, timeout=None) as response:
-            statuses.add(response.status)
-    return statuses
 
 
 async def retire_router(probe, retired, answering):
@@ -31,17 +15,6 @@ async def retire_router(probe, retired, answering):
         return (await probe.send_request("DELETE", path, token=token, router=answering)).status == 200
 
     await wait_until(is_retired, interval_seconds=0.2)
-
-
-async def delete_response(probe, router, receipt):
-    """Repeat the request at `router` until the deletion is confirmed. A repeat of one that took effect gets 404."""
-
-    async def is_confirmed():
-        headers = {"Authorization": f"Bearer {probe.wallet.api_key}"}
-        async with probe.session.delete(f"{router.url}/v1/responses/{receipt}", headers=headers, timeout=None) as reply:
-            return reply.status in (200, 404)
-
-    await wait_until(is_confirmed, 60, interval_seconds=0.2)
 
 
 async def wait_until_serving(probe, router):
@@ -113,3 +86,25 @@ async def test_deletion_holds_without_the_ledger_although_no_running_router_has_
     await cluster.restart(ledger)
     for router in restored, absent:
         assert (await probe.send_request("GET", f"/v1/responses/{receipt}", router=router)).status == 404
+
+
+async def test_routers_give_a_restored_ledger_the_deletions_that_it_has_lost(start_probe):
+    probe = await start_probe(worker_count=0, router_options={"segment_duration_seconds": 1})
+    cluster, receipt = probe.cluster, await store_response(probe)
+    [ledger], (*current_routers, stale) = cluster.ledger_nodes, cluster.routers
+    await cluster.kill([stale])
+    await cluster.save_snapshot(ledger)
+    await delete_response(probe, current_routers[0], receipt)
+    await cluster.kill(current_routers)
+    await cluster.restart(ledger, disk="snapshot")
+    for router in current_routers:
+        await cluster.restart(router)
+
+    async def is_deleted():
+        return (await cluster.ledger_client.execute(FindDeletions([receipt]), 60)).receipts
+
+    await wait_until(is_deleted, interval_seconds=0.2)
+    await cluster.kill(current_routers)
+    await cluster.restart(stale)
+    await wait_until_serving(probe, stale)
+    assert 200 not in await fetch_read_statuses(probe, stale, receipt)

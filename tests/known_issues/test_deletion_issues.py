@@ -1,13 +1,19 @@
-"""Open bugs of deletions. Each test asserts that deleted text leaves the disks. journal/bugs/ has the causes."""
+"""Open bugs of deletions. Each test asserts that deleted text is gone. journal/bugs/ has the causes."""
 
+import contextlib
+
+import aiohttp
 import pytest
 
 from nobleflow.journal.messages import EntryKind
 from nobleflow.journal.storage import records as log_records
 from nobleflow.streams.records import Tokens, decode_records
+from tests.integration.conftest import start_probe  # noqa: F401
 from tests.known_issues.setup_checks import check_setup
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.stored_streams import query_stream
+from tests.support.integration.stored_responses import delete_response, fetch_read_statuses, store_response
+from tests.support.waiting import wait_until
 
 
 def read_logged_token_ids(router):
@@ -36,3 +42,23 @@ def test_overwrites_1_deleted_answer_leaves_a_full_disk_with_two_routers_left():
         cluster.advance_time(60)
 
     assert token_ids not in read_logged_token_ids(full)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="operations-2: a restore loses the ledger's deletions")
+async def test_operations_2_router_that_missed_a_deletion_serves_nothing_after_a_restore(start_probe):  # noqa: F811
+    with check_setup():
+        probe = await start_probe(worker_count=0, router_options={"segment_duration_seconds": 1})
+        cluster, receipt = probe.cluster, await store_response(probe)
+        [ledger], (deleting, _, stale) = cluster.ledger_nodes, cluster.routers
+        await cluster.kill([stale])
+        await cluster.save_snapshot(ledger)
+        await delete_response(probe, deleting, receipt)
+        await cluster.kill(cluster.routers)
+        await cluster.restart(ledger, disk="snapshot")
+        await cluster.restart(stale)
+
+    async def fetch_final_statuses():
+        with contextlib.suppress(aiohttp.ClientError):
+            return await fetch_read_statuses(probe, stale, receipt) - {503}
+
+    assert 200 not in await wait_until(fetch_final_statuses, interval_seconds=0.2)

@@ -251,3 +251,18 @@ async def test_steps_of_a_restore_do_not_pay_restored_pay_twice(fleet):
 
     (account,) = (await fleet.ledger.execute(protocol.GetWorkerAccounts(["liar"]))).accounts
     assert (account.balance, account.paid_out) == (0, sent_payout.amount)
+
+
+@pytest.mark.parametrize(("id_prefix", "expected_clawback_count"), [("audit:", 1), ("case-", 2)])
+async def test_conviction_repeats_no_clawback_that_names_its_receipt(fleet, id_prefix, expected_clawback_count):
+    """A clawback with another id may be for any other pay, so it counts for no stream."""
+    await fleet.pass_audits("liar", PROBATION_PASS_COUNT)
+    lies = await fleet.answer("liar", 2, is_lie=True, is_drawn=True)
+    for receipt, _ in lies:
+        await fleet.ledger.execute(protocol.WithdrawEarnings("clawback", "liar", id_prefix + receipt, TOKEN_COUNT))
+
+    await fleet.run_audits()
+
+    assert (await fleet.get_audit("liar")).state == "convicted"
+    assert (await fleet.get_account("liar")).clawed_back == expected_clawback_count * len(lies) * TOKEN_COUNT
+    assert await fleet.list_refunds(lies) == [TOKEN_COUNT] * len(lies)
