@@ -29,6 +29,7 @@ ROOT_TYPES = {
     "quarantine announcement": "scheduling.trust.history:QuarantineWorker",
     "quarantine reduction": "scheduling.trust.history:QuarantineReduction",
     "shared worker history": "scheduling.trust.history:_SharedHistory",
+    "saved shared tables": "router.runtime.shared_table_file:_SavedTables",
     "shared harms": "scheduling.trust.backend_crash_limiter:_SharedHarms",
     "shared unpaid work": "streams.admission.unpaid_work:_SharedCount",
     "demand announcement": "scheduling.slots.unmet_demand:UnmetDemand",
