@@ -49,3 +49,5 @@ No new segment counts on a router that is known to be down, so a `repairing_segm
 `tests/simulation/router/test_graceful_exits.py`: `test_crash_is_safe_once_two_restarted_routers_repair_no_segment`, which was the expected failure. Its second case, an absence of 3 s, failed in the same way.
 
 Each segment that opens during a rolling restart of three routers costs two records in the ledger, and a change of members.
+
+A follower now also tells its leader at once that it serves again, so the count no longer lags behind `/readyz` by a heartbeat.

@@ -141,7 +141,7 @@ class Node:
         """There is no ledger, so `callback` never runs."""
 
     def record_deletion(self, segment_id: bytes, item_index: int) -> None:
-        raise AssertionError("no list of deletions has been fetched")
+        assert not self.journal.is_storage_healthy(), "no list of deletions has been fetched"
 
     def fetch_dependencies(self) -> int:
         return 0

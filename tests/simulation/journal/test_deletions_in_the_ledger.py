@@ -509,3 +509,22 @@ def test_replacement_member_that_gets_no_erasure_report_never_serves_a_deleted_s
 
     expected_codes = ["not_found", None if is_ledger_available else "unavailable"]
     assert [query_stream(cluster, added, client) for client in (deleted, kept)] == expected_codes
+
+
+def test_failed_deletion_on_two_full_disks_completes_after_the_loss_of_the_third():
+    cluster, deleted, kept = store_two_streams()
+    lost, *full_routers = cluster.routers
+    for router in full_routers:
+        router.disks[0].free_bytes = 0
+    assert query_stream(cluster, lost, deleted, deletes=True) == "unavailable"
+    assert not any(has_stored_copy(router, deleted) for router in full_routers)
+    cluster.lose_router(lost)
+    for router in full_routers:
+        router.kill()
+        router.disks[0].free_bytes = 1 << 40
+        router.start()
+    cluster.advance_time(5)
+
+    assert query_stream(cluster, full_routers[0], deleted) == "not_found"
+    assert query_stream(cluster, full_routers[0], deleted, deletes=True) == "not_found"
+    assert query_stream(cluster, full_routers[0], kept) is None

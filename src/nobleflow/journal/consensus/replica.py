@@ -461,6 +461,8 @@ class Replica:
             self.context.observer.start_leading(self.segment_id, self.context.clock.now - due_time)
         if self.leadership is not None:
             self.leadership.run_confirmations()
+        elif self.applied_index == self._serving_index and self.leader_id is not None:
+            self._acknowledge_entries(self.leader_id)  # Otherwise `status` would lag behind /readyz by a heartbeat.
 
     def _restore_state(self) -> None:
         if self.unrestored_state is not None:

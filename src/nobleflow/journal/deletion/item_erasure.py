@@ -6,7 +6,13 @@ from nobleflow.journal.archive.anti_entropy import MARKER_INTERVAL_SECONDS
 from nobleflow.journal.archive.store import ArchiveStore
 from nobleflow.journal.consensus.context import Context
 from nobleflow.journal.consensus.terms import get_first_term
-from nobleflow.journal.deletion.erasures import NO_ERASURES, Erasures, build_bitmap, has_bitmap_index
+from nobleflow.journal.deletion.erasures import (
+    NO_ERASURES,
+    Erasures,
+    build_bitmap,
+    has_bitmap_index,
+    list_bitmap_indexes,
+)
 from nobleflow.journal.messages import ItemsErased
 from nobleflow.journal.storage.records import FILE_HEADER_BYTES
 from nobleflow.protocol.clock import Clock
@@ -25,6 +31,8 @@ class ItemEraser:
         """What each holder, this one included, last announced as durable."""
         self._archive_holder_ids: dict[SegmentId, set[ProcessId]] = {}
         """The processes of other routers that have reported `has_durable_archive` since the last announcement."""
+        self._recorded_indexes: dict[SegmentId, set[int]] = {}
+        """The deletions that this holder has given to the ledger, because its own disk could not store them."""
         self._announcement_time = 0.0
         self._countdown_time = clock.monotonic()
 
@@ -45,6 +53,7 @@ class ItemEraser:
             self._context.send_message(sender, self._build_report(message.segment_id))
 
     def check_timeouts(self) -> None:
+        self._record_unstored_deletions()
         if self._context.clock.now >= self._announcement_time:
             self._announcement_time = self._context.clock.now + MARKER_INTERVAL_SECONDS
             self._reports = {key: value for key, value in self._reports.items() if key in self._store.catalog.erasures}
@@ -73,6 +82,17 @@ class ItemEraser:
         self._send_report(report)
         own_ids = {self._context.member.process_id} if report.has_durable_archive else set()
         return own_ids | self._archive_holder_ids.get(segment_id, set())
+
+    def _record_unstored_deletions(self) -> None:
+        """A failing disk overwrites an item on a peer's report. If that peer is lost, only the ledger tells why."""
+        writer, previous_indexes, self._recorded_indexes = self._store.writer, self._recorded_indexes, {}
+        for segment_id, reported in () if self._context.storage.is_healthy() else writer.peer_erasures.items():
+            stored = writer.durable_erasures.get(segment_id, NO_ERASURES)
+            if (stored | reported).deleted != stored.deleted:
+                indexes = set(list_bitmap_indexes(reported.deleted)).difference(list_bitmap_indexes(stored.deleted))
+                for item_index in sorted(indexes.difference(previous_indexes.get(segment_id, ()))):
+                    self._context.observer.record_deletion(segment_id, item_index)
+                self._recorded_indexes[segment_id] = indexes
 
     def _build_report(self, segment_id: SegmentId) -> ItemsErased:
         erasures = self._store.writer.durable_erasures.get(segment_id, NO_ERASURES)
