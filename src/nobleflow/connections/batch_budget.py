@@ -49,7 +49,13 @@ class BatchBudget:
         return cpu_seconds - self._queue_seconds
 
     def choose_batch_seconds(
-        self, other_seconds: float, now: float, is_startup_delayed: Callable[[], bool], backlog_user_share: float = 0.0
+        self,
+        other_seconds: float,
+        now: float,
+        is_startup_delayed: Callable[[], bool],
+        backlog_user_share: float = 0.0,
+        *,
+        is_flood: bool = False,
     ) -> float:
         """`other_seconds` is the other work since the table's previous batch.
 
@@ -57,10 +63,11 @@ class BatchBudget:
         """
         credit_seconds = self._credit_seconds + CREDIT_PER_SECOND * (now - self._credited_at)
         self._credit_seconds, self._credited_at = min(max(credit_seconds, 0.0), MAX_CREDIT_SECONDS), now
-        if now < self._startup_end_time:
-            return MIN_BATCH_SECONDS if is_startup_delayed() else STARTUP_BATCH_SECONDS
-        if self._awaits_election():
+        is_starting = now < self._startup_end_time
+        if is_startup_delayed() if is_starting else self._awaits_election():
             return MIN_BATCH_SECONDS
+        if is_starting and not is_flood:
+            return STARTUP_BATCH_SECONDS
         burst_seconds = min(BURST_WORK_SHARE * other_seconds, self._credit_seconds, STARTUP_BATCH_SECONDS)
         seconds = min(max(OTHER_WORK_SHARE * other_seconds, MIN_BATCH_SECONDS), MAX_BATCH_SECONDS)
         seconds *= 1 + (BACKLOG_FACTOR - 1) * backlog_user_share

@@ -52,6 +52,8 @@ _ACCEPT_SECONDS = 50e-6
 _NEW_CONNECTION_READ_COUNT = 3
 """Two for a TLS handshake, and one for the request head."""
 _MAX_FLOOD_USER_SHARE = 0.1
+_FLOOD_HALF_LIFE_SECONDS = 0.05
+"""Of the queue's CPU time."""
 _MIN_TASK_SECONDS = 100e-6
 _BATCH_DECAY = 0.95
 _PRIORITY_SECONDS = 0.002
@@ -93,8 +95,8 @@ class ConnectionTable:
         """The CPU time of causes that were over their share."""
         self.queue_seconds = self.user_seconds = 0.0
         """All measured CPU time, and the part for credentials within their share, their handshakes included."""
-        self._checked_seconds = 0.0, 0.0
-        self._backlog_user_share = 0.0
+        self._checked_seconds = self._batched_seconds = 0.0, 0.0
+        self._backlog_user_share = self._recent_user_seconds = 0.0
         self.drop_counts: Counter[str] = Counter()
         self._budget = budget
         self._worker_input = worker_input
@@ -368,8 +370,16 @@ class ConnectionTable:
         new_seconds, self._other_seconds = other_seconds - self._other_seconds, other_seconds
         new_seconds *= max(self._batch_elapsed_seconds / max(self._batch_cpu_seconds, _MIN_TASK_SECONDS), 1.0)
         return now + self._budget.choose_batch_seconds(
-            new_seconds, now, self.is_startup_delayed, self._backlog_user_share
+            new_seconds, now, self.is_startup_delayed, self._backlog_user_share, is_flood=self._detect_flood()
         )
+
+    def _detect_flood(self) -> bool:
+        """Return whether the latest work, of about _FLOOD_HALF_LIFE_SECONDS, was hardly for any user."""
+        queue_seconds, user_seconds = self._batched_seconds
+        self._batched_seconds = self.queue_seconds, self.user_seconds
+        self._recent_user_seconds *= 0.5 ** ((self.queue_seconds - queue_seconds) / _FLOOD_HALF_LIFE_SECONDS)
+        self._recent_user_seconds += self.user_seconds - user_seconds
+        return self._recent_user_seconds < _MAX_FLOOD_USER_SHARE * _FLOOD_HALF_LIFE_SECONDS
 
     def _serve_connection(self, connection: Connection) -> None:
         connection.set_queued(False)

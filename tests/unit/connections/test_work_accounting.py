@@ -168,17 +168,18 @@ async def test_other_causes_and_light_connections_of_the_same_source_precede_a_f
 
 @pytest.mark.parametrize("is_in_task", [False, True])
 @pytest.mark.parametrize(
-    ("startup_seconds", "is_delayed", "other_seconds", "batch_seconds"),
+    ("startup_seconds", "is_delayed", "has_credentials", "other_seconds", "batch_seconds"),
     [
-        (600, False, 0, STARTUP_BATCH_SECONDS),
-        (600, True, 0, 0),
-        (0, True, 0, 0),
-        (0, True, 0.048, 0.012),
-        (0, True, 0.2, MAX_BATCH_SECONDS),
+        (600, False, True, 0, STARTUP_BATCH_SECONDS),
+        (600, False, False, 0.048, 0.012),
+        (600, True, False, 0, 0),
+        (0, True, False, 0, 0),
+        (0, True, False, 0.048, 0.012),
+        (0, True, False, 0.2, MAX_BATCH_SECONDS),
     ],
 )
 async def test_batch_is_as_long_as_the_other_work_of_a_pass(
-    cpu_clock, monkeypatch, is_in_task, startup_seconds, is_delayed, other_seconds, batch_seconds
+    cpu_clock, monkeypatch, is_in_task, startup_seconds, is_delayed, has_credentials, other_seconds, batch_seconds
 ):
     def do_work(*_):
         cpu_clock.seconds += 0.003
@@ -198,6 +199,8 @@ async def test_batch_is_as_long_as_the_other_work_of_a_pass(
         server.handle_data = start_task if is_in_task else do_work
         for client_socket in await connect_sockets(server, 900 if startup_seconds and is_in_task else 300):
             client_socket.send(b"request")
+        for index, protocol in enumerate(server.protocols if has_credentials else ()):
+            protocol.connection.set_cause(f"wallet{index}")
         while counts.total() < len(server.protocols):
             pass_index += 1
             cpu_clock.seconds += other_seconds
