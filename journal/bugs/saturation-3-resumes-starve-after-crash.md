@@ -38,16 +38,22 @@ connection has waited for 0.4 s. That costs more refusals near saturation.
 [The design entry](../returning-connections.md) has the runs, and the attempts that failed: longer batches, shorter
 batches and session tickets.
 
-It stays open. Among three routers at over three quarters of their CPU, the p99 was still 2 to 10 s, with up to 31 late
-keepalives, and 16 s with 263 in a slower run. The find's script passed with its load on one core: at a density of 0.7 with a p99 of
-1.4 s, but also before the fix at 0.65, with 2.2 s. A tick that yields to the queue is the next thing to try. The case of short answers
-at three times the capacity was not run again: a 429 needs a handshake, and those alone would exceed the CPU.
+That left a p99 of 2 to 16 s. [A trace of the messages](../backlogs.md) then showed that the queue was only one cause: the survivors' long passes made every request be repeated, and a busy successor passed its segment on.
+Those are fixed too. At the density at which the p99 was 17 s with 261 late keepalives, it was 4.9 s with none. A backlog of short answers now serves its newest connections first.
+
+## What remains
+
+The target of 4 s is [not met in every run](../backlogs.md#the-runs-at-the-limits). The survivors' CPUs are full, and the resumes wait for their handshakes in turn. A tick that yields to the queue was built in two forms, and both were worse.
+
+At three times the capacity for short answers, most requests are still reset. Refusing all new streams during a backlog was built, and failed: the handshakes and refusals alone need the whole CPU.
 
 ## Test
 
-Expected to fail, in `tests/known_issues/test_saturation_issues.py`:
-`test_saturation_3_backlog_serves_a_connection_before_its_client_hedges`. It passes if the arrivals do not exceed the
-service rate. It shows only the queue's order. The stall itself needs real processes at saturation.
+Expected to fail, in `tests/known_issues/test_saturation_issues.py`: `test_saturation_3_backlog_after_a_crash_serves_a_connection_before_its_client_hedges`.
+It shows only the queue's order. The stall itself needs real processes at saturation.
 
-The fixed parts have `test_queue_keeps_its_share_of_a_contended_cpu` in `tests/unit/connections/test_work_accounting.py`,
-and `tests/simulation/admission/test_resume_priority.py`.
+The fixed parts have `tests/simulation/router/test_late_event_loops.py`, `tests/simulation/admission/test_resume_priority.py` and `tests/unit/connections/test_work_accounting.py`.
+
+## Cost
+
+While an event loop is over 0.1 s late, a lost message is repeated up to 0.5 s later, and a lease on a silent peer lasts up to 1 s longer. During a backlog, the oldest connections may be reset while newer ones are served.

@@ -19,6 +19,7 @@ A first fix kept that expectation for 9 s after its last evidence. One run each 
 [a frozen disk](ci-3-frozen-disk-counted-as-slow.md) must still end in an error within 5 s, and a long batch at the very start looked the same.
 
 The storage now counts its syncs within a batch. A disk hangs only if one sync takes 3 s. A completed sync of over 1 s shows that it is not frozen, and gossip carries that, so the expectation begins at once.
+One run each on real processes then had no release, on two slow routers and on three, and stalls of 5 and 4 s.
 
 ## Test
 

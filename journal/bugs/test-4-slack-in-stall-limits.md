@@ -40,8 +40,10 @@ a read of the wallet, so other users got 429 beside six streams. They no longer 
 ## What remains
 
 While the hypervisor took about half of the CPU time, floods stalled streams for up to 1.22 s, and other users' requests
-timed out in `floods.many_headers`. A router reads in batches of 60 ms during its first 15 s, when the floods run. One run
-after that time stalled for 0.12 s. The batches were left, because a restart of all routers needs them.
+timed out in `floods.many_headers`. A router read in batches of 60 ms during its first 15 s, when the floods run.
+
+Those batches now need recent work for a credential. On three busy cores, `floods.many_headers` then stalled streams for 0.11 and 0.26 s, against 0.40 and 0.27 s in alternate runs before.
+`test_batch_is_as_long_as_the_other_work_of_a_pass` covers that. The bug stays open because no run had a starved host, and a flood with many credentials still gets the long batches.
 
 `python -m audit scenarios` applies the limit of 0.54 s. `make test` reports a flood's stall between that and 2 s as an
 expected failure. So does `test_4_flood_stalls_streams_by_at_most_half_a_second` in `tests/known_issues/test_loosened_checks.py`.
