@@ -13,7 +13,7 @@ import pytest
 from nobleflow.localcluster.process_tree import list_processes
 from nobleflow.protocol.ledger import ListReceipts
 from tests.support.integration.commands import run_json_command
-from tests.support.integration.probe import ENDLESS, Response, build_refusal
+from tests.support.integration.probe import ENDLESS, Response
 from tests.support.waiting import wait_until
 
 BODIES = {
@@ -191,7 +191,9 @@ async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(p
     await cluster.save_snapshot(survivor)
     unknown_stream = await probe.start_stream(1000)
     await cluster.kill(cluster.routers)
+    await unknown_stream.disconnect()
     await cluster.restart(survivor, disk="snapshot")
+    reader = probe.resume_stream(unknown_stream.receipt)
 
     async def force_close():
         with contextlib.suppress(AssertionError):
@@ -201,7 +203,7 @@ async def test_force_close_releases_the_reservations_that_a_lagging_copy_lacks(p
 
     assert (await probe.wait_for_settlement(unknown_stream.receipt))["charged"] == 0
     await probe.verify_balance((await probe.wait_for_settlement(known_stream.receipt))["charged"])
-    assert await unknown_stream.wait_for_end() == build_refusal(410, "expired")
+    assert await reader.wait_for_end() == {"event": "interrupted", "reason": "journal_lost", "token_count": 0}
 
 
 @pytest.mark.parametrize("is_streaming", [False, True])
