@@ -43,3 +43,22 @@ The probe took 18.6 s on that model and machine, whose build uses only SSE3. A w
 Six servers with different options served eight wallets for 90 s, while servers and workers were killed and paused. A generated transformer, a sliding-window model and a recurrent one had three runs each, five of the nine audited.
 None of the 3,629 compared answers differed, and no server aborted. The runs were spread over the fixes, and the last of each model had all of them.
 One further run, before its fix, found a new abort: windows-1 in [`bugs/`](bugs). On Granite in float16, a server that counted as hidden passed with a `q8_0` cache, and was refused with `--rope-freq-scale 0.95`.
+
+### Repeated before the release
+
+The same check ran again with build 9222 on a busy machine, with the seeds 1 to 3, of which 2 was audited. The recurrent model also had the seeds 4 and 5, after its one difference.
+
+| Model | Runs | Compared answers | Differing | Aborted servers |
+|---|---|---|---|---|
+| Transformer | 3 | 1,096 | 0 | 0 |
+| Sliding window | 3 | 951 | 0 | 0 |
+| Recurrent | 5 | 1,920 | 1, with seed 1 | 0 |
+
+That answer had a `seed` and temperature 2, and differed from its repeat at token 112. We first guessed that the draw lay at the boundary of two candidates, but it was 0.023 away.
+The eighth candidate lay at the cut of `min_p` instead: its probability and that cut were both 0.023089. We then sent that context to one llama-server, without a worker or a router, and varied only
+how many of its tokens were already cached. Of 11 such calls, 8 sampled token 686 and 3 sampled token 99. So it is the [rounding that batching causes](llama-sampling.md#seeds), and no fault of a worker.
+Three further runs with only that request's parameters compared 1,348 answers of 506,504 tokens, and none differed.
+
+In the audited run of the recurrent model, 8 jobs ended as `invalid`. A repeat of that run showed a cause: with `max_tokens` 1, the model's only token was a control token, and an empty answer goes to further workers by design.
+
+The 38 scripts of the bugs of schemas, tool calls and real servers also passed, with Granite 4.0 350M and the builds 9222, 8646 and 7423. In an earlier pass, one of them got 429 for its first request and did not reach its scenario.
