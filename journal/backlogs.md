@@ -47,7 +47,23 @@ Those three were not timed one by one.
 | **The newest first, and the earlier share** | 7,887 | 5,362 | 7,900 | 286 |
 | That, and 429 for all while a connection has waited for 0.6 s | 2,881 | 6,334 | 15,942 | 4,134 |
 
+## The runs at the limits
+They had the same three routers, with TLS unless noted. The crashes and the overload ran on the final code. The other rows ran before the fixes of the second takeover, of slow syncs and of floods at the startup.
+
+| Case | Target | Result | |
+|---|---|---|---|
+| 40% of the clients leave for good, for 15 minutes, at density 1 and full speed | Under 0.1% refused, and bounded memory | None of 160,054 requests until 867 s was refused for overload; 580 had empty wallets. A process had 475 MB after 5 minutes, 500 after 10 and 502 to 514 after 15. The history was not checked. | Met |
+| A crash at 79 and 82% of the CPU time | No violation; stall p99 at most 4 s | No violation. Stall p50 / p99 2.7 / 5.4 s, and 1.9 / 3.7 s. The successor led after 0.2 to 0.3 s. | **Missed** in one of two |
+| 2 s without the workers' network, at 87% | The same | No violation. Stall p99 4.9 s. | **Missed** |
+| A crash with 940 streams of different tools, without TLS | Stall p99 at most 3 s; no handoff | 1.1 s, and no handoff | Met |
+| 3.6 times a load of 81%, for 15 s | Keepalives, a prompt 429, and all as before 15 s later | No violation, and a stall p99 of 0.45 s. 4,990 requests got 429, with 1,302 retries or hedges, and the first token took 4.4 s at p99. Four were refused from 10 to 20 s afterwards. | Met, with hedges |
+| The same with answers of four tokens, at three times the capacity | | Most requests are reset. | **Missed** |
+| A drain of 5,200 of 15,959 long streams, at full speed | It ends within its 30 s | 21.3 and 17.8 s. After the first, [the others did not recover](bugs/saturation-6-takeover-at-eight-times-the-peak.md). | Met |
+
+A restart of all three routers at density 1 and full speed stalled streams for 3.7 s at p50 and 4.2 s at p99, without a violation. The peak itself was not run again.
+
 ## What failed
+- **Twice the credit after a failure, in batches of up to 0.1 s.** With the two seeds of the crashes above, the stalls were 3.9 / 4.9 and 1.7 / 3.1 s, at 84 and 76% of the CPU time. That is within the noise, so it was not kept.
 - **A tick that yields to the queue,** which the earlier entry proposed: ticks 0.2 s apart and batches of 8 ms, with expedited steps in between. The steps took the time instead. The successor's queue of clients got 5% of its CPU time, and
   582 connections were reset. Without the expedited steps, and with batches of up to 30 ms, the takeover took over 1 s and caused 1,900 job reports in 0.9 s. Ticks and tokens are only about a quarter of a survivor's work.
 - **Refusing every new stream during any backlog,** as in the last table. A refusal needs a handshake, the request's authentication, and a lookup of its idempotency key. It costs over a third of a short answer,

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import select
 import socket
 import time
@@ -377,7 +378,7 @@ class ConnectionTable:
         """Return whether the latest work, of about _FLOOD_HALF_LIFE_SECONDS, was hardly for any user."""
         queue_seconds, user_seconds = self._batched_seconds
         self._batched_seconds = self.queue_seconds, self.user_seconds
-        self._recent_user_seconds *= 0.5 ** ((self.queue_seconds - queue_seconds) / _FLOOD_HALF_LIFE_SECONDS)
+        self._recent_user_seconds *= math.pow(0.5, (self.queue_seconds - queue_seconds) / _FLOOD_HALF_LIFE_SECONDS)
         self._recent_user_seconds += self.user_seconds - user_seconds
         return self._recent_user_seconds < _MAX_FLOOD_USER_SHARE * _FLOOD_HALF_LIFE_SECONDS
 
