@@ -80,3 +80,25 @@ So the charges after leaving were probably of this kind, but not all of them are
 of 36 local clients still paid for up to 18 tokens (before: 18 of 36). Their reader was then on a silent router, which a leader trusts for 2.5 s.
 That is a documented limit. A charge without a receipt is now [refunded](callers-without-a-receipt.md) if the client reports it. The late
 keepalives of those reports are a lack of CPU.
+
+## A client on its own core
+
+An independent test later saw two non-streaming callers pay in full after leaving, and a streaming one pay for 163 unread tokens. Its client lagged by seconds, so that proved nothing.
+
+Three routers therefore ran at 60% of the peak's density, and only one of them was disturbed, in five phases: stops of 0.12 to 0.33 s, stops of 30 to 90 ms with 10 to 30 ms between them, five busy loops on its core,
+stops of 0.4 to 0.9 s, and one of 3 s. A client on its own core, never over 17 ms late, sent 70 keyless chat completions a second. It left each at a random time, directly after it had emptied the socket, with a FIN or a reset.
+The non-streaming answers took about 2 s, so that many callers left near their end.
+
+| Code | Non-streaming callers that left | Of those, paid | Refunded | Got the answer, and did not pay | Streaming callers | Paid for over 12 unread tokens | At most |
+|---|---|---|---|---|---|---|---|
+| Before | 1,931 | 45 | 0 | 0 of 441 | 1,224 | 58 | 47 |
+| Refund if the caller is gone at END | 2,103 | 7 | 40 | 0 of 328 | 1,187 | 59 | 47 |
+| **Refund if it is gone at the response** | 1,956 | 2 | 44 | 0 of 383 | 1,202 | 53 | 138 |
+
+Each row is one run. There were three causes:
+
+- A non-streaming caller left between its proof and its response, which also happened without a fault. That is now [refunded](bugs/credits-3-caller-leaves-while-its-end-commits.md). The last two had left under 50 ms after the probe, on an unstopped router.
+- A streaming caller left while its own router was stopped and another led its stream. That explains all 94 who paid for over 12 tokens after leaving during a stop of over 0.1 s. The leader trusts a silent router for 2.5 s, which is a documented limit.
+- The other streaming callers left between two stops, or in one of under 0.1 s, probably while a [backlog](bugs/credits-4-backlog-is-charged-at-once.md) was being committed or delivered.
+
+The busy loops alone made no streaming caller pay for over 6 unread tokens in the first run. No caller that left during a long stop of its own leader paid for over 12.

@@ -19,7 +19,7 @@ _UNPAID_EXPLANATIONS = {
     "detached": "the worker lost its router and reached no other in time. Allow its connections to every router.",
     "overdue": f"a step took much longer than predicted. {_LOAD_ADVICE}",
     "stalled": f"the answer made no progress. {_LOAD_ADVICE}",
-    "slow": f"the worker was far slower than the others. {_LOAD_ADVICE}",
+    "slow": f"the worker was far slower than the others, or its first token was late. {_LOAD_ADVICE}",
     "notice": "you left or paused before it ended. That has no other penalty.",
     "invalid": f"the output broke the protocol's rules. {_SERVER_ADVICE}",
     "preempted": "the routers gave its slot to another answer. You need do nothing.",

@@ -117,6 +117,36 @@ def test_whole_answer_is_charged_and_readable_if_it_arrives_whenever_its_router_
     assert_charge_precedes_delivery_by_one_commit(outcomes)
 
 
+@pytest.mark.parametrize("is_reset", [False, True])
+@pytest.mark.parametrize("is_sdk", [False, True])
+def test_whole_answer_is_free_if_its_caller_leaves_while_its_end_commits(is_reset, is_sdk):
+    fields, refund_count = {"answer_length": 5, "is_sdk": is_sdk, **WHOLE_ANSWER}, 0
+    for delay_seconds in list_kill_delays(fields, lambda client: client.end)[6:]:
+        cluster = create_cluster()
+        client = cluster.open_stream(router=cluster.routers[0], **fields)
+        cluster.advance_time(delay_seconds)
+        client.disconnect()
+        if is_reset:
+            client.response.transport.close(ConnectionResetError())
+
+        cluster.advance_time(6)
+
+        assert get_wallet_amounts(cluster) == (5 if client.end else 0, 0), f"{delay_seconds=}"
+        refund_count += bool(cluster.ledger.state.earnings) and not client.end
+        cluster.checker.check_final_state()
+    assert refund_count and client.end
+
+
+def test_half_closed_caller_pays_for_its_whole_answer():
+    cluster = create_cluster()
+    client = cluster.open_stream(answer_length=5, **WHOLE_ANSWER)
+    client.response.transport.is_established = lambda: False
+
+    cluster.advance_time(6)
+
+    assert (client.end, get_wallet_amounts(cluster)) == (("stop", 5), (5, 0))
+
+
 @pytest.mark.parametrize("key_fields", [{"is_sdk": True}, {"idempotency_key": "key"}])
 def test_repeat_of_a_whole_answer_is_charged_once_whenever_its_router_is_killed(key_fields):
     fields = {"answer_length": 5, **WHOLE_ANSWER, **key_fields}

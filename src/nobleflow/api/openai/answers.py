@@ -11,12 +11,22 @@ from nobleflow.api.validation import ContextLengthError
 from nobleflow.dataplane.readers import TokenFormat, TokenOutput
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.streams import NewStream, StreamEnd, StreamInfo
+from nobleflow.streams.interface import ReaderControl
 
 
 class AnswerSink(RequestSink):
     """Collects a whole answer. Until that is complete, only the end of input or TCP keepalives show a disconnect."""
 
-    __slots__ = ("_output", "_splitter", "answer", "info", "stream_end")
+    __slots__ = ("_ended_reader", "_output", "_splitter", "answer", "info", "stream_end")
+
+    async def run_reader(self, open_reader: ReaderOpener) -> None:
+        self._ended_reader: ReaderControl | None = None
+        try:
+            await super().run_reader(open_reader)
+        finally:
+            reader, self._ended_reader = self._ended_reader, None
+            if reader and not self.is_connected():  # The client has left between END and the response.
+                reader.close(has_missed_receipt=True)
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info, self._output = info, output
@@ -28,7 +38,7 @@ class AnswerSink(RequestSink):
         self._start_verification(callback)
 
     def end(self, end: StreamEnd) -> None:
-        self.stream_end = end
+        self.stream_end, self._ended_reader = end, self._reader
         # An answer that ends early is discarded, and not charged.
         text = self._output.read_text() if end.token_count else ""
         self.answer = self._splitter.build_answer(text, end.token_count)

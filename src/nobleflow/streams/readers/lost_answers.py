@@ -1,4 +1,4 @@
-"""Refunds the answers of callers that this router has itself refused after their streams could be charged."""
+"""Refunds the answers of callers that this router has refused, or seen leave, after their streams could be charged."""
 
 import heapq
 from functools import partial

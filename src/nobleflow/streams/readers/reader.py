@@ -79,6 +79,7 @@ class Reader:
         "_is_checking_deletion",
         "_is_paused",
         "_is_replay_granted",
+        "_may_miss_answer",
         "_output",
         "_owner_wallet_id",
         "_receipt",
@@ -108,6 +109,8 @@ class Reader:
         self.lease: SourceLease | None = None
         self.is_started = self.is_closed = self._is_paused = self._is_replay_granted = False
         self._is_checking_deletion = self._has_missed_tokens = False
+        self._may_miss_answer = False
+        """A keyless caller was connected at the probe that lets the leader charge its buffered answer."""
         self._challenge: float | None = None
         self._answered_challenge: float | None = None
         self.is_caller = False
@@ -190,6 +193,10 @@ class Reader:
         self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
     ) -> None:
         cancels = is_by_client and self.cancels_on_close
+        if has_missed_receipt and self._may_miss_answer and self._wallet_id is not None:
+            self._may_miss_answer = False
+            # The caller may have chosen that moment, so the budget applies.
+            self._context.lost_answers.add_receipt(self._receipt, self._wallet_id, has_router_failure=False)
         self._detach(cancels=cancels, has_missed_receipt=has_missed_receipt, has_successor=has_successor)
 
     def _detach(self, *, cancels: bool, has_missed_receipt: bool, has_successor: bool) -> None:
@@ -308,6 +315,8 @@ class Reader:
         if self.is_non_streaming and not update.requires_proof:
             self._answer_challenge(update.challenge)
         else:
+            # A client that has half-closed after its request still reads the response.
+            self._may_miss_answer |= self.is_non_streaming and self.is_keyless_caller and self.sink.is_connected()
             self.sink.verify_client(partial(self._answer_challenge, update.challenge))
 
     def verify_response(self, challenge: float) -> bool:
