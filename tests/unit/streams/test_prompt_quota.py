@@ -23,3 +23,14 @@ def test_many_wallets_stay_within_the_total_and_leave_room_for_a_new_one():
     assert all(map(quota.check_request, requests)) and quota.check_request(build_request("new")) is None
     quota.remove_expired_prompts(now=10)
     assert not any(map(quota.check_request, requests))
+
+
+def test_wallet_that_exceeds_its_quota_does_not_use_up_the_total():
+    quota = PromptQuota(MAX_BYTES, retention_seconds=10)
+    assert quota.check_request(build_request("large")) is None
+    for _ in range(2 * PROCESS_QUOTA_FACTOR * MAX_BYTES // PROMPT_BYTES):
+        quota.count_unread_stream(build_request("large"), 1)
+        quota.add_stored_prompt(build_request("large"), 0, now=0)
+
+    for quota.max_bytes in (MAX_BYTES, MAX_BYTES // 2):
+        assert quota.check_request(build_request("large")) and quota.check_request(build_request("other")) is None

@@ -19,15 +19,20 @@ STORED_BYTES_PER_TOKEN = 256
 class _Usage:
     def __init__(self) -> None:
         self._wallet_bytes: Counter[str] = Counter()
-        self._total_bytes = 0
+        self._max_bytes = self._total_bytes = 0
+        """The total counts at most one quota of each wallet, which can exceed it with streams that were admitted."""
 
     def add_bytes(self, wallet_id: str, size_bytes: int) -> None:
-        self._total_bytes += size_bytes
-        self._wallet_bytes[wallet_id] += size_bytes
+        old_bytes = self._wallet_bytes[wallet_id]
+        self._wallet_bytes[wallet_id] = new_bytes = old_bytes + size_bytes
+        self._total_bytes += min(new_bytes, self._max_bytes) - min(old_bytes, self._max_bytes)
         if not self._wallet_bytes[wallet_id]:
             del self._wallet_bytes[wallet_id]
 
     def is_exhausted(self, wallet_id: str, max_bytes: int) -> bool:
+        if max_bytes != self._max_bytes:
+            self._max_bytes = max_bytes
+            self._total_bytes = sum(min(size_bytes, max_bytes) for size_bytes in self._wallet_bytes.values())
         free_bytes = PROCESS_QUOTA_FACTOR * max_bytes - self._total_bytes
         return self._wallet_bytes.get(wallet_id, 0) >= min(max_bytes, free_bytes)
 

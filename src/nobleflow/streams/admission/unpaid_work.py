@@ -3,6 +3,7 @@
 Such tokens are discarded, and neither charged nor paid. See journal/bugs/known-13-unpaid-work.md.
 """
 
+import math
 from collections import Counter
 from typing import NamedTuple
 
@@ -38,7 +39,12 @@ class _StoredCount(NamedTuple):
     halved_at: float
 
     def compute_token_count(self, now: float) -> int:
-        return self.token_count >> int(max(now - self.halved_at, 0) // HALF_LIFE_SECONDS)
+        return round(self.token_count * _compute_decay(now - self.halved_at))
+
+
+def _compute_decay(age_seconds: float) -> float:
+    """It is continuous, because steps at each process's own times would decay charges and losses unequally."""
+    return math.pow(0.5, max(age_seconds, 0) / HALF_LIFE_SECONDS)
 
 
 class UnpaidWork:
@@ -48,7 +54,7 @@ class UnpaidWork:
         self._coordinator = coordinator
         self._boot_name = f"{boot_id:x}"
         self._unpaid_token_counts: dict[str, int] = {}
-        """By wallet, the discarded tokens minus the charged ones."""
+        """By wallet, the discarded tokens minus the charged ones, as a count at `_halved_at` that decays to them."""
         self._shared_counts: dict[str, dict[str, _StoredCount]] = {}
         """By wallet and boot."""
         self._changed_wallet_ids: dict[str, None] = {}
@@ -87,15 +93,19 @@ class UnpaidWork:
 
     def record_end(self, wallet_id: str, charged_token_count: int, discarded_token_count: int) -> None:
         unpaid_token_count = self._unpaid_token_counts.get(wallet_id, 0)
-        self._unpaid_token_counts[wallet_id] = unpaid_token_count + discarded_token_count - charged_token_count
+        change = (discarded_token_count - charged_token_count) / _compute_decay(self._now - self._halved_at)
+        self._unpaid_token_counts[wallet_id] = unpaid_token_count + round(change)
         if discarded_token_count or wallet_id in self._shared_counts:
             self._changed_wallet_ids[wallet_id] = None
 
     def check_timeouts(self, now: float) -> None:
         self._now = now
         if now >= self._halved_at + HALF_LIFE_SECONDS:
-            self._halved_at, counts = now, self._unpaid_token_counts
-            self._unpaid_token_counts = {key: n // 2 for key, n in counts.items() if abs(n) > _MIN_TOKEN_COUNT}
+            decay, counts = _compute_decay(now - self._halved_at), self._unpaid_token_counts
+            self._unpaid_token_counts = {
+                key: round(n * decay) for key, n in counts.items() if abs(n) > _MIN_TOKEN_COUNT
+            }
+            self._halved_at = now
         while self._changed_wallet_ids:
             self._publish_count(self._changed_wallet_ids.popitem()[0])
         for wallet_id, (permit, used_at) in list(self._permits.items()):
@@ -110,7 +120,10 @@ class UnpaidWork:
     def _sum_unpaid_tokens(self, wallet_id: str) -> int:
         counts = self._shared_counts.get(wallet_id, {})
         others = sum(count.compute_token_count(self._now) for name, count in counts.items() if name != self._boot_name)
-        return self._unpaid_token_counts.get(wallet_id, 0) + others
+        return self._get_own_count(wallet_id).compute_token_count(self._now) + others
+
+    def _get_own_count(self, wallet_id: str) -> _StoredCount:
+        return _StoredCount(self._version, self._unpaid_token_counts.get(wallet_id, 0), self._halved_at)
 
     def _renew_permit(self, wallet_id: str) -> PromptPermit:
         if wallet_id in self._permits:
@@ -128,14 +141,14 @@ class UnpaidWork:
             self._permits.pop(wallet_id)[0].release_request({}, self._now, is_accepted=True)
 
     def _publish_count(self, wallet_id: str) -> None:
-        counts, token_count = self._shared_counts.get(wallet_id, {}), self._unpaid_token_counts.get(wallet_id, 0)
+        counts = self._shared_counts.get(wallet_id, {})
+        token_count = self._get_own_count(wallet_id).compute_token_count(self._now)
         published_counts = {name: count.compute_token_count(self._now) for name, count in counts.items()}
         change = token_count - published_counts.get(self._boot_name, 0)
         is_near_limit = sum(published_counts.values()) > UNPAID_TOKEN_ALLOWANCE // 2
         if change >= _MIN_TOKEN_COUNT or (change <= -_MIN_TOKEN_COUNT and is_near_limit):
             self._version += 1
-            count = _StoredCount(self._version, token_count, self._halved_at)
-            self._shared_counts.setdefault(wallet_id, {})[self._boot_name] = count
+            self._shared_counts.setdefault(wallet_id, {})[self._boot_name] = self._get_own_count(wallet_id)
             self._table.publish_key(f"{self._boot_name} {wallet_id}")
 
     def _export_count(self, key: str, now: float) -> _SharedCount | None:
