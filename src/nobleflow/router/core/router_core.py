@@ -567,10 +567,10 @@ class RouterCore:
         """Return why this process takes no new stream, if it does not."""
         if self._drain:
             return RequestError("unavailable", "this router is draining")
-        if self._congestion.is_congested:
-            return RequestError("overloaded", "this router's network is congested")
         if not self._allocator.has_quorum:
             return RequestError("unavailable", "this router cannot reach a journal quorum")
+        if self._congestion.is_congested:
+            return RequestError("overloaded", "this router's network is congested")
         if not self.journal.is_storage_healthy():
             return RequestError("unavailable", "this router's disk is slow or full")
         if self._ledger.get_outage_seconds() > START_TIMEOUT_SECONDS:
