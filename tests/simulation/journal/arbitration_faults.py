@@ -16,6 +16,8 @@ class ArbitrationRun(FaultRun):
         super().__init__(seed, changes_configurations=True)
         self.draining_boots = {}
         """By node, the boot that is about to exit."""
+        self.proposed_members = set()
+        """Pairs of a segment and a process that a proposal or a request has named."""
         self.request_ratio = self.random.choice([0.1, 0.5])
         record_generation = self.cluster.ledger.record_generation
 
@@ -45,7 +47,19 @@ class ArbitrationRun(FaultRun):
             for segment_id in node.journal.list_open_segments():
                 if (other_id := arbitration.find_other_voter(segment_id)) and random.random() < self.request_ratio:
                     candidates = [item for item in nodes if item.process_id not in (node.process_id, other_id)]
-                    arbitration.add_member(segment_id, random.choice(candidates).member)
+                    arbitration.add_member(segment_id, added := random.choice(candidates).member)
+                    self.proposed_members.add((segment_id, added.process_id))
+
+    def _check_replica(self, replica):
+        super()._check_replica(replica)
+        if pending := replica.log.get_pending_configuration():
+            self.proposed_members.update((replica.segment_id, member_id) for member_id in pending[1].member_ids)
+
+    def _start_loss(self, node):
+        """A proposed member counts in the assumption on lost disks, but `FaultRun` follows only actual members."""
+        other_ids = self.cluster.committed.keys() - self.cluster.release_times.keys() - {*self._list_segments(node)}
+        is_proposed = any((segment_id, node.process_id) in self.proposed_members for segment_id in other_ids)
+        return not is_proposed and super()._start_loss(node)
 
     def _change_configuration(self, leader, segment_id):
         """Two voters and undisturbed leaders must be frequent."""
