@@ -42,3 +42,5 @@ A lock in the ledger was not built. It would order only `drain` commands, and no
 
 The wait ends with `drain_timeout_seconds`, and the exit code is then 1. A process fetches 8 MiB/s, so by calculation the default covers about 200 MB for each receiver.
 The segment has one copy for a few seconds, until its new holder has made two more.
+
+On six real routers, three concurrent `drain` commands for a segment's holders all succeeded, and the others served its answer (one run).

@@ -304,7 +304,6 @@ def test_next_boot_of_a_sealing_leader_needs_the_ledger():
 
 
 def test_boot_with_a_lower_incarnation_than_the_ledgers_takes_a_higher_one():
-    """lower_incarnation_is_confirmed"""
     cluster = ArbitrationCluster(2)
     a, b, *_ = cluster.nodes
     cluster.isolate(b)
