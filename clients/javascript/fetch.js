@@ -98,6 +98,7 @@ class Call {
     signal?.addEventListener("abort", this.#close);
     const earlierCall = this.#pool.failedCalls.takeCall(this.#describeIdentity(0));
     const key = earlierCall?.key ?? generateKey();
+    const startTime = performance.now();
     if (this.#ownsKey) this.#headers.set("Idempotency-Key", key);
     if (earlierCall) this.#attemptCount = 1;
     try {
@@ -120,6 +121,10 @@ class Call {
     } catch (error) {
       const entry = { identity: this.#describeIdentity(1), key, error: signal?.aborted ? null : error };
       this.#pool.failedCalls.addCall(entry, (isExiting) => this.#reportCloseByKey(isExiting));
+      // The SDK's retry then starts at another router, because this one may be paused.
+      if (signal?.aborted && performance.now() - startTime > this.#pool.idleTimeoutMs) {
+        this.#pool.overloadTimes.set(this.#failover.routerUrl, performance.now());
+      }
       // An abort may be the SDK's timeout. After a failed attempt, its retry might not arrive before the cancellation.
       if (signal?.aborted && this.#attemptCount === 1) this.#sendRevocableReport(entry);
       throw error;

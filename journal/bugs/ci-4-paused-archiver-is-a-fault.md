@@ -6,4 +6,4 @@ Status: fixed
 
 **Cause.** The test pauses one node's archiver for good, and then waited until no node had a fault. That node rightly reports its stalled archive some seconds after its restart, so the test passed only if the node joined first.
 
-**Fix.** The test waits for the three roles. Its limits and its assertion on the restored balance are unchanged. The product was right.
+**Fix.** The test ignores that one fault of that one node. A first version waited only for the roles, which an independent check found weaker. Its limits and its assertion on the restored balance are unchanged. The product was right.

@@ -14,8 +14,14 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.ledger_load import replace_damaged_database, wait_until_fully_replicated
+from benchmarks.ledger_load import (
+    TIMEOUT_SECONDS,
+    fetch_node_statuses,
+    replace_damaged_database,
+    wait_until_fully_replicated,
+)
 from nobleflow.ledger.node.binaries import build_server_command, find_postgres_directory, prepare_server_directory
+from nobleflow.ledger.node.recovery import is_fully_replicated
 from nobleflow.localcluster import LocalCluster
 from nobleflow.protocol.ledger import Audit, Deposit
 from tests.conftest import ClusterFactory
@@ -172,10 +178,17 @@ async def start_archiving_cluster(start_cluster: ClusterFactory, work_directory:
 
 
 async def wait_for_archiver(cluster: LocalCluster, work_directory: Path) -> None:
-    """A node whose archiver is paused soon reports that fault, so only the roles count."""
+    """A node whose archiver is paused soon reports that fault, which is the only one that it may have."""
+
+    async def is_replicated() -> bool:
+        statuses = await fetch_node_statuses(cluster)
+        for node in cluster.ledger_nodes:
+            if node.node_id in statuses and (node.data_directory / "servers" / PAUSE_FILE_NAME).exists():
+                statuses[node.node_id].has_stalled_archive = False
+        return is_fully_replicated(statuses)
+
+    await wait_until(is_replicated, TIMEOUT_SECONDS, 0.2)
     primary = await wait_for_status(cluster, cluster.ledger_nodes, "primary")
-    for node in cluster.ledger_nodes:
-        await wait_for_status(cluster, [node], "primary" if node is primary else "synchronous_standby")
     segment_name = await fetch_value(primary, "SELECT pg_walfile_name(pg_switch_wal())")
     await wait_until((work_directory / "archive" / str(segment_name)).exists, 60)
 

@@ -206,8 +206,10 @@ class OpenAiCall:
 
     def handle_failure(self, error: httpx2.TransportError) -> float:
         """Select the next router and return the delay before its attempt. Raise `error` if none may follow."""
+        failed_url = self.failover.router_url
         delay_seconds = self.failover.select_next_router(error.status if isinstance(error, _ErrorStatusError) else 0)
         if self._get_remaining_seconds() <= 0:
+            self._pool.record_overload(failed_url)  # It may be paused, and the SDK's retry is a new operation.
             if self._owns_key:
                 self._retry_entry = self._timed_out_calls.add_call(self._request, self._headers["Idempotency-Key"])
             raise error

@@ -14,6 +14,7 @@ from nobleflow.protocol.errors import RequestError
 from tests.support.integration.commands import run_program
 from tests.support.javascript import SCRIPT_DIRECTORY
 from tests.support.transport_calls import LANGUAGES, Call, run_calls
+from tests.support.unit.clients import NO_RESPONSE, serve_responses
 from tests.support.waiting import wait_until
 from tests.unit.api.fakes import API_KEY, MODEL, Api, FakeStreamService, serve_api
 
@@ -177,3 +178,12 @@ async def test_refusal_after_an_unanswered_hedge_is_repeated_once(language: str)
         assert await results == ["RateLimitError"]
     keys = [call.args[0].idempotency_key for call in create_stream.call_args_list]
     assert keys == [hedge.call_args.args[0].idempotency_key] * 2
+
+
+@with_both_languages
+async def test_retry_after_the_sdks_timeout_starts_at_another_router(language: str) -> None:
+    async with serve_responses([NO_RESPONSE] * 2) as paused_router, serve_api() as router:
+        router.stream_service.set_answer("a")
+        call = Call(timeout_seconds=5, max_retries=1)
+
+        assert await run_calls(language, [paused_router.url, router.url], API_KEY, MODEL.name, call) == ["a"]
