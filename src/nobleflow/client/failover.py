@@ -73,7 +73,7 @@ class RouterPool:
         self._overload_times: dict[str, float] = {}
 
     def record_overload(self, url: str) -> None:
-        """The caller gets that router's 429 `overloaded`, or a timeout, and may repeat its request as a new operation."""
+        """The caller gets that router's 429 `overloaded` or a timeout, and may repeat its call as a new operation."""
         self._overload_times[url] = time.monotonic()
 
     def skip_overloaded_routers(self, url: str) -> str:
