@@ -51,3 +51,17 @@ def test_backup_is_removed_if_its_source_no_longer_commits(tmp_path, monkeypatch
         runpy.run_module("nobleflow.ledger.node.backup", run_name="__main__")
 
     assert not (tmp_path / "backup").exists()
+
+
+def test_dump_is_cancelled_if_its_source_no_longer_responds(tmp_path, monkeypatch):
+    tools = create_tools(tmp_path, "test ! -e started && echo '1|3|0/1|'", "touch started; exec sleep 30")
+    (tools / "pg_basebackup").rename(tools / "pg_dump")
+    (tmp_path / "ledger.dump").write_text("earlier dump")
+    monkeypatch.setattr("nobleflow.ledger.node.clone.PROBE_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("nobleflow.ledger.node.binaries.find_postgres_directory", lambda: tools)
+    monkeypatch.setattr("sys.argv", ["backup", "--dump", str(tmp_path / "ledger.dump")])
+
+    with pytest.raises(SystemExit, match="pg_dump is cancelled"):
+        runpy.run_module("nobleflow.ledger.node.backup", run_name="__main__")
+
+    assert (tmp_path / "ledger.dump").read_text() == "earlier dump"

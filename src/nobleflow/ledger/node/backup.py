@@ -10,14 +10,21 @@ import subprocess
 import sys
 from itertools import cycle
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from nobleflow.ledger.node.binaries import MissingExecutableError, find_postgres_directory
-from nobleflow.ledger.node.clone import BACKUP_ERRORS, BackupSource, SourceLostError, create_verified_backup
-from nobleflow.ledger.node.server_config import LEDGER_USER, REPLICATION_USER
+from nobleflow.ledger.node.clone import (
+    BACKUP_ERRORS,
+    BackupSource,
+    SourceLostError,
+    create_verified_backup,
+    require_primary_timeline,
+    run_backup_program,
+)
+from nobleflow.ledger.node.server_config import BACKUP_OPTIONS, LEDGER_USER, REPLICATION_USER
 from nobleflow.network.files import sync_path
 
-_DSN = f"postgresql://?user={REPLICATION_USER}&target_session_attrs=primary&options=-c%20wal_sender_timeout%3D60s"
+_DSN = f"postgresql://?user={REPLICATION_USER}&{urlencode(BACKUP_OPTIONS, quote_via=quote)}"
 _QUERY_TIMEOUT_SECONDS = 30.0
 """Longer than PGCONNECT_TIMEOUT for all addresses of one host."""
 _COMMIT_QUERY = "SELECT pg_logical_emit_message(true, 'backup', ''), left(pg_walfile_name(pg_current_wal_lsn()), 8)"
@@ -47,7 +54,7 @@ def write_dump(output_file: Path) -> None:
     source, _ = find_committing_primary()
     partial_file = output_file.with_name(f"{output_file.name}.partial")
     options = ["--format=custom", f"--file={partial_file}", f"{source.dsn}&user={LEDGER_USER}&dbname={LEDGER_USER}"]
-    subprocess.run([str(source.binary_directory / "pg_dump"), *options], check=True)
+    run_backup_program(source, require_primary_timeline(source), "pg_dump", options)
     sync_path(partial_file)
     partial_file.replace(output_file)
 

@@ -123,8 +123,7 @@ def create_verified_backup(source: BackupSource, output_directory: Path, label: 
     """A read during a write can also give an invalid header, so only a page that has one in two backups is damaged."""
     previous_pages: set[tuple[str, int]] = set()
     while True:
-        if (timeline := _fetch_primary_timeline(source)) is None:
-            raise SourceLostError("no primary responds")
+        timeline = require_primary_timeline(source)
         _run_base_backup(source, output_directory, label, timeline)
         invalid_pages = set(find_invalid_pages(output_directory))
         invalid_pages |= _find_lost_pages(source, output_directory)
@@ -172,13 +171,17 @@ def _read_truncated_paths(binary_directory: Path, backup_directory: Path) -> set
 
 
 def _run_base_backup(source: BackupSource, output_directory: Path, label: str, timeline: str) -> None:
-    """pg_basebackup has no timeout, and is silent during a long checkpoint. A second connection probes its source."""
     options = [f"--dbname={source.dsn}", f"--pgdata={output_directory}", f"--label={label}"]
-    command = [str(source.binary_directory / "pg_basebackup"), *options, "--checkpoint=fast", "--no-slot"]
-    with (
-        _report_checksum_error(source, timeline) as error_file,
-        subprocess.Popen(command, stderr=error_file, env=os.environ | {"LC_ALL": "C"}) as backup,
-    ):
+    with _report_checksum_error(source, timeline) as error_file:
+        run_backup_program(source, timeline, "pg_basebackup", [*options, "--checkpoint=fast", "--no-slot"], error_file)
+
+
+def run_backup_program(
+    source: BackupSource, timeline: str, program: str, options: list[str], error_file: IO[str] | None = None
+) -> None:
+    """`program` has no timeout, and is silent during a checkpoint or a lock. A second connection probes its source."""
+    command = [str(source.binary_directory / program), *options]
+    with subprocess.Popen(command, stderr=error_file, env=os.environ | {"LC_ALL": "C"}) as backup:
         failed_probe_count = 0
         while failed_probe_count < MAX_FAILED_PROBE_COUNT:
             with contextlib.suppress(subprocess.TimeoutExpired):
@@ -191,7 +194,7 @@ def _run_base_backup(source: BackupSource, output_directory: Path, label: str, t
         for process in (*parent.children(), parent):  # A child receives the WAL.
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
-    raise SourceLostError(f"the clone is cancelled, because the primary of {timeline=} no longer responds")
+    raise SourceLostError(f"{program} is cancelled, because the primary of {timeline=} no longer responds")
 
 
 @contextlib.contextmanager
@@ -212,6 +215,12 @@ def _report_damaged_page(source: BackupSource, timeline: str) -> None:
     if _fetch_primary_timeline(source) == timeline:
         with contextlib.suppress(subprocess.SubprocessError):
             source.run_query(f"NOTIFY {CHECKSUM_ERROR_CHANNEL}", "dbname=postgres")
+
+
+def require_primary_timeline(source: BackupSource) -> str:
+    if (timeline := _fetch_primary_timeline(source)) is None:
+        raise SourceLostError("no primary responds")
+    return timeline
 
 
 def _fetch_primary_timeline(source: BackupSource) -> str | None:

@@ -18,6 +18,14 @@ SUPERUSER = "postgres"
 REPLICATION_USER = "replicator"
 LEDGER_USER = "nobleflow"
 """Owns the database of the same name, and is not a superuser."""
+BACKUP_OPTIONS = {
+    "target_session_attrs": "primary",
+    "options": "-c wal_sender_timeout=60s",
+    "keepalives_idle": "5",
+    "keepalives_interval": "2",
+    "keepalives_count": "5",
+}
+"""libpq's parameters for a clone, a base backup and a dump."""
 POSTGRES_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
 
@@ -67,12 +75,6 @@ def write_postgres_configuration(config: NodeConfig, parameters: Mapping[str, st
 def build_clone_command(config: NodeConfig, tls: TlsFiles, sources: Sequence[Member]) -> list[str]:
     """It clones whichever of `sources` is a primary."""
     connect_timeout = str(5 // len(sources))  # For each source. A connection takes five round trips.
-    options = {
-        "target_session_attrs": "primary",
-        "connect_timeout": connect_timeout,
-        "options": "-c wal_sender_timeout=60s",
-    }
-    options |= {"keepalives_idle": "5", "keepalives_interval": "2", "keepalives_count": "5"}
-    dsn = build_dsn(sources, tls, REPLICATION_USER, **options)
+    dsn = build_dsn(sources, tls, REPLICATION_USER, connect_timeout=connect_timeout, **BACKUP_OPTIONS)
     arguments = [find_postgres_directory(), dsn, config.postgres_directory, config.staging_directory]
     return [sys.executable, "-m", "nobleflow.ledger.node.clone", *map(str, arguments)]
