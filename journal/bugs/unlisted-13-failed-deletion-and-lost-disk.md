@@ -1,6 +1,6 @@
 # unlisted-13: a failed deletion on two full disks gave 503 until the segment expired
 
-Status: fixed
+Status: open
 
 ## Found
 By reading the fix of [storage-6](storage-6-failed-deletion-damages-item.md), and reproduced in the simulator.
@@ -12,7 +12,7 @@ Two disks were full, and a DELETE got 503. The third router was lost, and the ot
 Both full disks overwrote the item on the third's report. After their restart it counted as corrupt, and no disk had the deletion.
 
 ## Fix
-A holder with an unhealthy disk records in the ledger each reported deletion that it has not stored itself. After its restart, it learns the deletion from there.
+Partly fixed. A holder with an unhealthy disk records in the ledger each reported deletion that it has not stored itself. After its restart, it learns the deletion from there.
 
 ## Other attempts, and limits
 The 503 remains if the ledger is also unreachable from the deletion until both restarts. Overwriting only after two reports or the ledger's answer would prevent that.
@@ -20,6 +20,7 @@ It was not built, because a confirmed deletion's text would then stay on a full 
 
 ## Test
 `tests/simulation/journal/test_deletions_in_the_ledger.py`: `test_failed_deletion_on_two_full_disks_completes_after_the_loss_of_the_third`.
+The remaining case is `test_unlisted_13_failed_deletion_on_two_full_disks_completes_after_an_outage_of_the_ledger`, expected to fail.
 
 ## Cost
 One more ledger operation for each deletion and each holder with an unhealthy disk.

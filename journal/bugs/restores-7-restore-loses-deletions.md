@@ -1,4 +1,4 @@
-# operations-2: after a restore of the ledger, a router that missed a deletion serves the response
+# restores-7: after a restore of the ledger, a router that missed a deletion serves the response
 
 Status: open
 
@@ -13,4 +13,4 @@ Requiring two holders for every read would prevent it, but make charged answers 
 
 **What was done.** The steps of a restore start such a router last. `test_routers_give_a_restored_ledger_the_deletions_that_it_has_lost` shows that the others repair the ledger.
 
-**Test.** `test_operations_2_router_that_missed_a_deletion_serves_nothing_after_a_restore`, expected to fail.
+**Test.** `test_restores_7_router_that_missed_a_deletion_serves_nothing_after_a_restore`, expected to fail.
