@@ -16,7 +16,7 @@ Only the last was built, so the others have no numbers.
 
 ## Decisions
 - **Only a debt is published.** A worker's counts are sent while it uses standbys that its answers have not earned. A wallet's are sent once a process has an excess, and other processes publish their
-  charges only while the sum is near the limit. A calm cluster of established workers sends nothing.
+  charges only while the sum is near the limit. A calm cluster of established workers [sends only the periodic repair](bugs/tables-1-worker-counts-flood-the-cluster.md).
 - **An entry must stop being news.** Times travel as remaining seconds, so each message's delay adds to them. A first design halved the wallets' counts on each process's own schedule and dropped small ones.
   On paper, two processes then revived each other's entry forever. An entry now carries its age, and one that is about to expire is not merged.
 - **A limited wallet needs a permit.** A shared count alone would allow one request at each process, which is 24 of 32 slots with three routers of eight processes. The coordinator of long prompts already grants one permit for each wallet.

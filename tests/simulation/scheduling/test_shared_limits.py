@@ -10,6 +10,7 @@ from nobleflow.protocol.worker import MAX_SLOTS
 from nobleflow.scheduling.messages import QuarantineWorker
 from nobleflow.scheduling.trust.backend_crash_limiter import MAX_HARMED_WORKERS
 from nobleflow.streams.admission.unpaid_work import UNPAID_TOKEN_ALLOWANCE
+from nobleflow.streams.billing.caller_states import SlotState
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation import wallet_limits
 from tests.support.simulation.worker_scenarios import (
@@ -162,3 +163,64 @@ def test_entry_reaches_a_large_cluster_and_then_causes_only_the_periodic_message
     receivers.clear()
     cluster.advance_time(REPAIR_INTERVAL_SECONDS)
     assert 0 < len(receivers) <= len(processes)
+
+
+def test_counts_of_a_worker_that_has_earned_its_standbys_do_not_flood_the_cluster(monkeypatch):
+    def count_message(tables, message, now):
+        receivers.append(tables)
+        receive_entries(tables, message, now)
+
+    receivers, receive_entries = [], SharedTables.receive_entries
+    monkeypatch.setattr(SharedTables, "receive_entries", count_message)
+    cluster = SimulatedCluster(router_count=10).start()
+    histories = [process.core.histories.get_history("laptop") for process in cluster.list_processes()]
+    histories[0].record_job(is_standby=True)
+    cluster.advance_time(1)
+    assert all(history.uses_starting_allowance for history in histories)
+    histories[0].record_completed_job(0.0, is_empty=False)
+    cluster.advance_time(1)
+    assert not any(history.uses_starting_allowance for history in histories)
+
+    receivers.clear()
+    histories[0].record_completed_job(0.0, is_empty=False)
+    cluster.advance_time(REPAIR_INTERVAL_SECONDS)
+    assert 0 < len(receivers) <= len(histories)
+
+
+def close_keyed_request(cluster, router, key):
+    client = cluster.open_stream(router=router, answer_length=600, idempotency_key=key, **BUFFERED)
+    cluster.advance_time(1)
+    assert not client.is_finished
+    client.disconnect()
+    cluster.advance_time(1)
+    return client
+
+
+def test_closed_request_that_awaits_its_repeat_blocks_no_other_of_a_limited_wallet(monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.admission.unpaid_work.UNPAID_TOKEN_ALLOWANCE", -inf)
+    cluster = wallet_limits.create_cluster()
+    close_keyed_request(cluster, cluster.routers[0], "key")
+
+    assert [list_statuses(cluster, [router]) for router in cluster.routers] == [[200]] * 3
+
+
+@pytest.mark.parametrize("router_indexes", [(0, 0, 0), (0, 1, 2)])
+def test_repeats_of_a_limited_wallets_closed_requests_continue_one_at_a_time(router_indexes, monkeypatch):
+    monkeypatch.setattr("nobleflow.streams.admission.unpaid_work.UNPAID_TOKEN_ALLOWANCE", -inf)
+    cluster = wallet_limits.create_cluster()
+    clients = [close_keyed_request(cluster, cluster.routers[i], f"key-{n}") for n, i in enumerate(router_indexes)]
+    leaders = [leader for item in cluster.list_processes() for leader in item.core._table.context.streams.values()]
+    repeats = [cluster.send_request(client.request, cluster.routers[1]) for client in clients]
+    billed_counts = set()
+
+    def have_repeats_finished():
+        running_leaders = [leader for leader in leaders if not leader.state.end]
+        billed_counts.add(sum(leader._caller.slot_state is SlotState.BILLED for leader in running_leaders))
+        return all(repeat.is_finished for repeat in repeats)
+
+    cluster.run_until(have_repeats_finished, 30, step_seconds=0.002)
+    assert len(leaders) == 3 and max(billed_counts) == 1
+    assert [repeat.responses[0].status for repeat in repeats] == [200] * 3
+    cluster.run_until(lambda: not cluster.ledger.count_open_reservations())
+    assert [leader.state.token_count for leader in leaders] == [600] * 3
+    assert len(cluster.ledger.state.receipts) == 3

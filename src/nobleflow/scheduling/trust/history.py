@@ -241,8 +241,12 @@ class HistoryTable:
         )
 
     def _merge_history(self, worker_id: str, shared: _SharedHistory, now: float) -> bool:
-        """A worker is at one process at a time, which continues the counts, so the highest ones are the latest."""
+        """A worker is at one process at a time, which continues the counts, so the highest ones are the latest.
+
+        Counts that neither begin nor end in the starting allowance are no news, because every answer changes them.
+        """
         history, previous = self.get_history(worker_id), self._export_history(worker_id, now)
+        used_starting_allowance, previous_doubling_count = history.uses_starting_allowance, history.doubling_count
         history.completed_job_count = max(history.completed_job_count, shared.completed_job_count)
         history.granted_standby_count = max(history.granted_standby_count, shared.granted_standby_count)
         history.renewal_stream_count = max(history.renewal_stream_count, shared.renewal_stream_count)
@@ -256,4 +260,6 @@ class HistoryTable:
             self._outbox.send(self._outbox.local_id, structs.replace(message, seconds=0.0))
         elif shared.quarantine_count == history.quarantine_count:
             history.doubling_count = min(history.doubling_count, shared.doubling_count)
-        return self._export_history(worker_id, now) != previous
+        if used_starting_allowance or history.uses_starting_allowance:
+            return self._export_history(worker_id, now) != previous
+        return history.doubling_count != previous_doubling_count  # `record_quarantine` publishes a new quarantine.

@@ -83,13 +83,15 @@ class UnpaidWork:
         """Ask for the permit if `request` needs it, and return whether this process does not have it yet."""
         return self.needs_permit(request) and self._renew_permit(request.wallet_id).state != "granted"
 
-    def count_open_stream(self, request: NewStream, change: int) -> None:
-        if request.is_non_streaming:
-            wallet_id = request.wallet_id
-            self._buffered_stream_counts[wallet_id] += change
-            if not self._buffered_stream_counts[wallet_id]:
-                del self._buffered_stream_counts[wallet_id]
-                self._release_permit(wallet_id)
+    def delays_repeat(self, request: NewStream) -> bool:
+        """Return whether the stream of `request`, which was closed and not counted, must wait to continue."""
+        return self.awaits_permit(request) if self.needs_permit(request) else self._is_limited(request)
+
+    def count_open_stream(self, wallet_id: str, change: int) -> None:
+        self._buffered_stream_counts[wallet_id] += change
+        if not self._buffered_stream_counts[wallet_id]:
+            del self._buffered_stream_counts[wallet_id]
+            self._release_permit(wallet_id)
 
     def record_end(self, wallet_id: str, charged_token_count: int, discarded_token_count: int) -> None:
         unpaid_token_count = self._unpaid_token_counts.get(wallet_id, 0)

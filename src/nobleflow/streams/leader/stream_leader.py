@@ -70,6 +70,7 @@ class StreamLeader:
         "_context",
         "_finish_reason",
         "_handoff",
+        "_is_open_request",
         "_is_sampled",
         "_is_settlement_refused",
         "_paid_amount",
@@ -134,8 +135,8 @@ class StreamLeader:
         self.first_check_at = -inf
         """Until then periodic checks are left out."""
         context.streams[self.receipt] = self
-        if state.end is None:
-            context.unpaid_work.count_open_stream(self.request, 1)
+        self._is_open_request = False
+        self._set_open_request(is_open=state.end is None)
         state.set_listener(self)
         self._load_vocabulary()
 
@@ -194,8 +195,7 @@ class StreamLeader:
         self._apply_event(Event.RELEASED, now)
         del self._context.streams[self.receipt]
         self._context.handoff_deadlines.pop(self, None)
-        if self.state.end is None:
-            self._context.unpaid_work.count_open_stream(self.request, -1)
+        self._set_open_request(is_open=False)
         self._release_unread_quota(now)
         self.state.set_listener(None)
         self._handoff.release_jobs(now)
@@ -390,8 +390,22 @@ class StreamLeader:
         unpaid_work, charged_count = self._context.unpaid_work, self.state.token_count
         has_left = end.reason in ("cancelled", "abandoned") and self._subscriptions.lost_at is None
         discarded_count = self._writer.row.next_offset - charged_count if has_left or end.is_requested else 0
-        unpaid_work.count_open_stream(self.request, -1)
+        self._set_open_request(is_open=False)
         unpaid_work.record_end(self.request.wallet_id, charged_count, discarded_count)
+
+    def _set_open_request(self, *, is_open: bool) -> None:
+        """Count it among its wallet's open non-streaming requests, of which a limited wallet may have one."""
+        if self.request.is_non_streaming and is_open != self._is_open_request:
+            self._is_open_request = is_open
+            self._context.unpaid_work.count_open_stream(self.request.wallet_id, 1 if is_open else -1)
+
+    def _reopen_request(self) -> bool:
+        """Return False while a repeat must wait for another non-streaming request of its limited wallet."""
+        if self._is_open_request or self._subscriptions.get_presence() is ReaderPresence.ABSENT:
+            return True
+        is_unpaid = self._caller.receipt_state is ReceiptState.BUFFERED_WITHHELD and not self._finish_reason
+        self._set_open_request(is_open=not (is_unpaid and self._context.unpaid_work.delays_repeat(self.request)))
+        return self._is_open_request
 
     def _receive_extension(self, result: ReserveResult) -> None:
         reservation, now = self._reservation, self._context.clock.monotonic()
@@ -586,7 +600,9 @@ class StreamLeader:
             self._start_buffering(now)
         subscriptions.update_proof_requirement(now)
         was_preemptible = caller.slot_state is SlotState.PREEMPTIBLE
-        is_suspended = self._context.awaits_revocations
+        is_suspended = (
+            self.request.is_non_streaming and not self._reopen_request()
+        ) or self._context.awaits_revocations
         for record in caller.update_presence(
             now, subscriptions.get_presence(), subscriptions.lost_at, is_billing_suspended=is_suspended
         ):
@@ -595,6 +611,7 @@ class StreamLeader:
                 self._context.outbox.request_proposal()
         if is_preemptible := caller.slot_state is SlotState.PREEMPTIBLE:
             self._reported_epoch = 0
+            self._set_open_request(is_open=self._is_open_request and caller.presence is not ReaderPresence.ABSENT)
         if is_preemptible != was_preemptible:
             self._context.prompt_quota.count_unread_stream(self.request, 1 if is_preemptible else -1)
         # A new leader waits for the readers of its predecessor, but a slot that was already lent stays so.
@@ -624,7 +641,7 @@ class StreamLeader:
             subscriptions.refuse_buffered_readers(error)  # If possible before their verification revokes a close.
         elif has_verified_repeat:
             self.request = request
-            self._context.unpaid_work.count_open_stream(request, 1)
+            self._set_open_request(is_open=True)
             self._apply_receipt_event(ReceiptEvent.BUFFERED_REPEAT_VERIFIED, now)
 
     def _release_unread_quota(self, now: float) -> None:
