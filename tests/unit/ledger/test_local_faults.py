@@ -160,6 +160,7 @@ async def test_unarchived_files_outlast_two_clones_and_are_a_fault_until_archive
         replace_database(directory, create_database(config.staging_directory, THIRD))
         shutil.rmtree(config.staging_directory)
 
+    monkeypatch.setattr(wal_archive, "_is_segment_damaged", AsyncMock(return_value=False))
     archiver = wal_archive.archive_retained_files(config, Mock(run_tool=run_tool))
     async with run_task(wal_archive.monitor_archive(config, status)), run_task(archiver):
         await wait_until(lambda: status.find_fault() == "the WAL archive accepts no files")

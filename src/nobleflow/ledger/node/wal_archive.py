@@ -8,6 +8,7 @@ import shlex
 from collections.abc import Callable
 from pathlib import Path
 
+from nobleflow.ledger.node.binaries import find_postgres_directory
 from nobleflow.ledger.node.config import NodeConfig
 from nobleflow.ledger.node.database import LocalDatabase
 from nobleflow.ledger.node.launcher import Launcher, ServerError
@@ -46,7 +47,10 @@ async def archive_retained_files(config: NodeConfig, launcher: Launcher) -> None
     while True:
         try:
             for path in await asyncio.to_thread(list_retained_files, config.postgres_directory):
-                if has_archive(config):
+                if has_archive(config) and await _is_segment_damaged(launcher, path):
+                    logger.warning("a damaged WAL file is not archived", extra={"path": str(path)})
+                    path.rename(path.with_name(f".damaged-{path.name}"))
+                elif has_archive(config):
                     await _run_archive_command(config, launcher, path)
                 path.unlink(missing_ok=True)
                 logged_reason = None
@@ -55,6 +59,14 @@ async def archive_retained_files(config: NodeConfig, launcher: Launcher) -> None
                 logged_reason = reason
                 logger.warning("the WAL of a replaced database cannot be archived", extra={"reason": str(error)})
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+
+async def _is_segment_damaged(launcher: Launcher, path: Path) -> bool:
+    """Damage may have caused the clone, and `archive_command` would replace another node's intact file."""
+    if not re.fullmatch("[0-9A-F]{24}", path.name):
+        return False
+    _, errors = await launcher.run_short_tool([find_postgres_directory() / "pg_waldump", "--quiet", path])
+    return "pg_waldump: error:" in errors
 
 
 async def free_wal_space(
