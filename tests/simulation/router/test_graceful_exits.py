@@ -280,6 +280,19 @@ def test_closed_segment_keeps_a_copy_after_concurrent_exits_of_its_holders(crash
     assert count_copies() >= router_count - 3
 
 
+@pytest.mark.parametrize("running_seconds", [0.5, 1.0])
+def test_concurrent_exits_wait_for_a_remaining_router_that_has_just_restarted(running_seconds):
+    cluster, members, count_copies = start_closed_segment(4)
+    [remaining] = set(cluster.routers) - set(members)
+    remaining.kill()
+    cluster.advance_time(3)
+    remaining.start()
+    cluster.advance_time(running_seconds)
+    stop_concurrently(cluster, members)
+
+    assert count_copies() == 1
+
+
 def test_single_drain_copies_no_closed_segment():
     cluster, members, count_copies = start_closed_segment(6)
     start_time = cluster.events.now

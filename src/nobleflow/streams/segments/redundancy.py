@@ -199,6 +199,7 @@ class RedundancyController:
         peers = [peer for peer in self._membership.list_peers() if peer.is_alive and not peer.load.is_draining]
         staying_ids = {peer.info.process_id for peer in peers}
         healthy_ids = {peer.info.process_id for peer in peers if peer.load.accepts_segments}
+        has_receiver = any(not is_same_router(key, self._info.process_id) for key in healthy_ids)
         self._confirmed_holders = {key: self._confirmed_holders.get(key, set()) & staying_ids for key in closed_ids}
         self._unconfirmed_ids = set()
         for segment_id in sorted(key for key, holder_ids in self._confirmed_holders.items() if not holder_ids):
@@ -207,10 +208,10 @@ class RedundancyController:
             if self._confirmed_holders[segment_id] or self._info.process_id not in confirmed_ids:
                 continue
             holder_ids = self._journal.list_holders(segment_id)
-            if not healthy_ids.isdisjoint(holder_ids):
+            has_staying_holder = not healthy_ids.isdisjoint(holder_ids)
+            if has_staying_holder or has_receiver:  # A router that has just started is no candidate yet.
                 self._unconfirmed_ids.add(segment_id)
-            elif added := self._select_holder(segment_id, [self._info], holder_ids[0]):
-                self._unconfirmed_ids.add(segment_id)
+            if not has_staying_holder and (added := self._select_holder(segment_id, [self._info], holder_ids[0])):
                 self._journal.add_holder(segment_id, added.process_id)
 
     def _list_holder_infos(self, process_ids: Sequence[ProcessId]) -> list[ProcessInfo]:
