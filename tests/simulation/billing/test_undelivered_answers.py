@@ -137,6 +137,22 @@ def test_whole_answer_is_free_if_its_caller_leaves_while_its_end_commits(is_rese
     assert refund_count and client.end
 
 
+def test_caller_that_half_closes_at_any_time_pays_if_it_gets_its_whole_answer():
+    fields, refund_count = {"answer_length": 5, **WHOLE_ANSWER}, 0
+    for delay_seconds in list_kill_delays(fields, lambda client: client.end)[6:]:
+        cluster = create_cluster()
+        client = cluster.open_stream(router=cluster.routers[0], **fields)
+        cluster.advance_time(delay_seconds)
+        client.response.transport.is_established = lambda: False
+        client.response.handle_server_close = client.disconnect  # The router may reset a client that has sent FIN.
+
+        cluster.advance_time(6)
+
+        assert get_wallet_amounts(cluster) == (5 if client.end else 0, 0), f"{delay_seconds=}"
+        refund_count += bool(cluster.ledger.state.earnings) and not client.end
+    assert refund_count
+
+
 def test_half_closed_caller_pays_for_its_whole_answer():
     cluster = create_cluster()
     client = cluster.open_stream(answer_length=5, **WHOLE_ANSWER)

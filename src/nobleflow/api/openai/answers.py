@@ -25,8 +25,11 @@ class AnswerSink(RequestSink):
             await super().run_reader(open_reader)
         finally:
             reader, self._ended_reader = self._ended_reader, None
-            if reader and not self.is_connected():  # The client has left between END and the response.
-                reader.close(has_missed_receipt=True)
+            # The client has left between END and the response. If it has only half-closed, it could still read.
+            if is_refunded := reader is not None and not self.is_connected() and reader.refund_missed_answer():
+                self._request.connection.reset()
+        if is_refunded:
+            raise ConnectionResetError("the client disconnected before its answer was written")
 
     def start(self, info: StreamInfo, output: TokenOutput) -> None:
         self.info, self._output = info, output

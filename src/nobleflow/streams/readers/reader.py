@@ -193,11 +193,17 @@ class Reader:
         self, *, is_by_client: bool = False, has_missed_receipt: bool = False, has_successor: bool = False
     ) -> None:
         cancels = is_by_client and self.cancels_on_close
-        if has_missed_receipt and self._may_miss_answer and self._wallet_id is not None:
-            self._may_miss_answer = False
-            # The caller may have chosen that moment, so the budget applies.
-            self._context.lost_answers.add_receipt(self._receipt, self._wallet_id, has_router_failure=False)
+        if has_missed_receipt:
+            self.refund_missed_answer()
         self._detach(cancels=cancels, has_missed_receipt=has_missed_receipt, has_successor=has_successor)
+
+    def refund_missed_answer(self) -> bool:
+        if not self._may_miss_answer or self._wallet_id is None:
+            return False
+        self._may_miss_answer = False
+        # The caller may have chosen that moment, so the budget applies.
+        self._context.lost_answers.add_receipt(self._receipt, self._wallet_id, has_router_failure=False)
+        return True
 
     def _detach(self, *, cancels: bool, has_missed_receipt: bool, has_successor: bool) -> None:
         if not self.is_closed and self.lease is not None:
