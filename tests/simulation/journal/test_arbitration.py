@@ -8,6 +8,7 @@ from math import inf
 
 import pytest
 
+from nobleflow.journal.messages import VoteRequest
 from tests.simulation.journal.arbitration_faults import ArbitrationRun
 from tests.support.simulation.journal_scenarios import ConfigurationCluster
 from tests.support.simulation.memory_storage import MemoryDisk
@@ -335,3 +336,28 @@ def test_random_faults_with_decisions_of_the_ledger(first_seed):
         (run := ArbitrationRun(seed)).run()
         sealed_count += run.count_sealed_generations()
     assert sealed_count > 5
+
+
+@pytest.mark.parametrize("is_successor_reachable", [False, True])
+def test_voter_with_a_new_disk_does_not_recover_from_a_superseded_boot(is_successor_reachable):
+    cluster = ArbitrationCluster(2)
+    a, b, *_ = cluster.nodes
+    cluster.isolate(b)
+    second_boot = cluster.start_second_boot(b, MemoryDisk())
+    cluster.advance_time(2)
+    cluster.assert_progress(a, second_boot)
+    cluster.isolate(a)
+    a.restart(MemoryDisk())
+    if is_successor_reachable:  # It learns the incarnation, but nothing of the log.
+        cluster.is_held = lambda packet: packet.sender is second_boot and not isinstance(packet.message, VoteRequest)
+        cluster.partition([a, second_boot])
+        cluster.advance_time(3)
+    cluster.partition([a, b])
+    cluster.advance_time(5)
+    assert not cluster.get_replica(a).has_adopted_term()
+
+    cluster.is_held = lambda packet: False
+    second_boot.restart()
+    cluster.partition([a, second_boot])
+    cluster.advance_time(3)
+    cluster.assert_progress(a, second_boot)

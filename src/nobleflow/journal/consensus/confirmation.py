@@ -95,6 +95,9 @@ class LedgerConfirmation:
     def has_requested_generation(self) -> bool:
         return bool(self._requested_data)
 
+    def get_peer_incarnation(self, member_index: int) -> int:
+        return self._record.peer_incarnations.get(member_index, 0) if self._record else 0
+
     def has_refusal_timed_out(self) -> bool:
         return self._clock.now >= self._refused_at + REFUSAL_TIMEOUT_SECONDS
 

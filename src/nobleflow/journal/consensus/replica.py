@@ -76,6 +76,8 @@ class Replica:
         self._resignation_holder: tuple[ProcessId, int] | None = None
         """The last leader that was sent the resignation, and its term."""
         self._recovery: Recovery | None = None
+        self._is_superseded = False
+        """Another boot has replaced this one while it ran, so its disk is an old one until it has recovered."""
         self._matched_index = 0
         """The log is known to equal that of the current term's leader up to here."""
         self._serving_index: float = inf if log.configuration.generation else 0
@@ -495,6 +497,7 @@ class Replica:
     def _handle_superseded_boot(self, member_id: ProcessId) -> None:
         if member_id == self.process_id:
             # The other boot may have voted and acknowledged entries, so this one continues as after a restart.
+            self._is_superseded |= self._recovery is None
             self.step_down("another boot")
             self._start_recovery()
             self._enter_term()
@@ -610,6 +613,8 @@ class Replica:
         return self.is_recovering(), self.has_adopted_term(), self.context.storage.is_healthy()
 
     def _answer_term_query(self, sender: ProcessId, query: TermQuery) -> None:
+        if self._is_superseded and query.has_new_disk and self.log.configuration.has_vacancy():
+            return  # Only the other boot may have the committed entries.
         if self.leadership is not None:
             self.leadership.start_catch_up(sender, query.boot_id)
         if self._recovery is not None and not self.confirmation.is_confirmed:
@@ -662,6 +667,10 @@ class Replica:
             self.log.write_verification_flag(is_unverified=True)
         elif (self.log.configuration.is_arbitrated or report.has_resigned) and not self.confirmation.is_confirmed:
             return  # An earlier boot may have asked the ledger for the next generation.
+        if self.log.has_new_disk and self.log.configuration.has_vacancy():
+            index = self.log.configuration.member_ids.index(sender)
+            if report.incarnations[index] < self.confirmation.get_peer_incarnation(index):
+                return  # Only the lost disk knew that the sender has been superseded.
         self._extend_log(report)
         recovery.awaited_ids.discard(sender)
         if not recovery.has_adopted_term():
@@ -674,7 +683,7 @@ class Replica:
             self._acknowledge_entries(self.leader_id)
 
     def _finish_recovery(self, serving_index: float) -> None:
-        self._recovery = None
+        self._recovery, self._is_superseded = None, False
         self._serving_index = serving_index
         self.log_event("segment recovered")
 

@@ -14,6 +14,7 @@ from nobleflow.protocol.ledger import RecordGeneration, SegmentRecord
 from nobleflow.protocol.versions import ARBITRATION_VERSION, FIRST_VERSION
 
 _INCARNATION_INFIX = ":incarnation:"
+_MEMBER_COUNT = 3
 
 
 def format_generation_subject(segment_id: bytes) -> str:
@@ -62,7 +63,17 @@ def record_generation(state: LedgerState, operation: RecordGeneration) -> Segmen
         open_count=len(list_open_receipts(state, segment_id)) if operation.counts_reservations else None,
         incarnation=incarnation,
         is_first_incarnation=0 < operation.incarnation == lowest_incarnation == incarnation,
+        peer_incarnations={
+            index: highest
+            for index in range(_MEMBER_COUNT)
+            if index != operation.member_index
+            and (highest := state.fences.get(_format_incarnation_subject(segment_id, generation, index, "highest")))
+        },
     )
+
+
+def _format_incarnation_subject(segment_id: bytes, generation: int, member_index: int, name: str) -> str:
+    return f"{format_generation_subject(segment_id)}{_INCARNATION_INFIX}{generation}:{member_index}:{name}"
 
 
 def _store_configuration(state: LedgerState, segment_id: bytes, generation: int, configuration: bytes) -> None:
@@ -71,8 +82,8 @@ def _store_configuration(state: LedgerState, segment_id: bytes, generation: int,
 
 def _record_incarnation(state: LedgerState, operation: RecordGeneration) -> tuple[int, int]:
     """Return the member's lowest and highest incarnation in the generation, or 0 for both."""
-    prefix = format_generation_subject(operation.segment_id) + _INCARNATION_INFIX
-    subjects = [f"{prefix}{operation.generation}:{operation.member_index}:{name}" for name in ("lowest", "highest")]
+    member = operation.segment_id, operation.generation, operation.member_index
+    subjects = [_format_incarnation_subject(*member, name) for name in ("lowest", "highest")]
     for subject, select in zip(subjects, (min, max), strict=True) if operation.incarnation else ():
         incarnation = select(state.fences.get(subject, operation.incarnation), operation.incarnation)
         if incarnation != state.fences.get(subject):
