@@ -14,7 +14,7 @@ from nobleflow.api.operations import ClusterStatus, DrainResult, RevocationRepor
 from nobleflow.api.responses import build_json_response
 from nobleflow.api.routing import Request, Route
 from nobleflow.cluster.interface import ProcessInfo
-from nobleflow.cluster.membership import Membership
+from nobleflow.cluster.membership import FAILURE_TIMEOUT_SECONDS, Membership
 from nobleflow.journal.deletion.tombstones import SerialSet, build_serial_set
 from nobleflow.protocol.errors import RequestError
 from nobleflow.protocol.identifiers import (
@@ -45,6 +45,7 @@ from nobleflow.scheduling.trust.history import HistoryTable
 
 STATUS_CACHE_SECONDS = 0.1
 WORKER_PAGE_SIZE = 5000
+LAST_HEARTBEAT_TIMEOUT_SECONDS = FAILURE_TIMEOUT_SECONDS + 1
 
 
 class AdminApi:
@@ -200,6 +201,7 @@ class AdminApi:
         ]
         if any(await self._collect_statuses(process_ids)):
             raise RequestError("invalid", f"{router_id=} is running; drain it first")
+        await self._wait_for_last_heartbeat(router_id)
         # Gossip carries no retirement to a process that has forgotten the router.
         alive_ids = [info.process_id for info in self._list_processes(only_alive=True)]
         answers = await self._caller.call_processes(alive_ids, RetireRouter(router_id))
@@ -210,6 +212,16 @@ class AdminApi:
             raise RequestError("not_found", f"{router_id=} is not a live router, nor one that is down")
         self._membership.retire_router(router_id)
         return build_json_response(DrainResult(router_id, "down"))
+
+    async def _wait_for_last_heartbeat(self, router_id: str) -> None:
+        """Heartbeats are relayed, so they show a router behind a cut link, whose resets clear `is_alive`."""
+        deadline = time.monotonic() + LAST_HEARTBEAT_TIMEOUT_SECONDS
+        peers = [peer for peer in self._membership.list_peers() if peer.info.router_id == router_id]
+        while any(peer.heartbeat_time > time.monotonic() - FAILURE_TIMEOUT_SECONDS for peer in peers):
+            if time.monotonic() > deadline:
+                message = f"{router_id=} is running, but this router does not reach it; drain it through another"
+                raise RequestError("unavailable", message)
+            await asyncio.sleep(0.1)
 
     async def _get_local_statuses(self) -> dict[int, ProcessStatus | None]:
         """Health checks need no credential, so a flood of requests must not multiply into calls to every process."""
