@@ -37,8 +37,12 @@ class ChangeInjector(FaultInjector):
             await super().run_step(step)
             return
         await asyncio.sleep(step.delay_seconds)
-        if step.kind == "clock_step":  # It is not recorded as a fault, because it excuses nothing.
+        if step.kind == "clock_step":  # It is not recorded as a fault, because it excuses no delay.
             node.set_clock_offset(step.choice)
+            if node in self.cluster.routers:
+                self.record.router_clock_offsets.append(step.choice)
+            else:
+                self.record.ledger_clock_step_times.append(time.time())
             print(f"{time.time():.2f} clock_step {node.node_id} offset_seconds={step.choice}", flush=True)
             return
         fault = self.begin_fault(step.kind, node, step.disk)

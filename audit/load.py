@@ -241,7 +241,9 @@ class Load:
         await asyncio.gather(*(read_pending_streams() for _ in range(16)), *map(read_earnings, record.workers))
         for wallet in record.wallets:
             wallet.final = await self.ledger.run("wallet", "show", wallet.wallet_id)
-            record.usage[wallet.wallet_id] = (await self.ledger.run("usage", "--wallet-id", wallet.wallet_id))["total"]
+            # A wrong clock may have dated a receipt 300 days back.
+            usage = await self.ledger.run("usage", "--wallet-id", wallet.wallet_id, "--hours", "10000")
+            record.usage[wallet.wallet_id] = usage["total"]
         record.ledger_audit = await self.ledger.run("ledger", "audit", allowed_codes=(0, 4))
 
 

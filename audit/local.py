@@ -102,7 +102,7 @@ async def run_local_cluster(options: argparse.Namespace) -> None:
 
     injector_type = ProcedureRunner if options.procedures else ChangeInjector if options.changes else FaultInjector
     injector = injector_type(cluster, options.seed, crash_workers)
-    failures, injector.record.has_wrong_clocks = injector.record.failures, options.changes
+    failures = injector.record.failures
     try:
         if options.upgrade:
             runner = UpgradeRunner(cluster, options.seed, crash_workers)

@@ -175,7 +175,8 @@ class FaultRecord(Struct):
     failures: list[str] = []
     ledger_node_count: int = 1
     price_changes: list[tuple[float, dict[str, JsonObject]]] = []  # When each list was written to the routers' file.
-    has_wrong_clocks: bool = False  # Reports select by the date, and a step of the clock refills a rate.
+    router_clock_offsets: list[int] = []  # In seconds, each that any router has had.
+    ledger_clock_step_times: list[float] = []  # Each step can refill a key's rates.
     is_upgrade: bool = False
     upgrade_time: float = 0  # When the upgrade was complete.
 

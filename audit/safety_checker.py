@@ -281,7 +281,7 @@ class SafetyChecker:
             balance = wallet.deposited - sum(row["charged"] - row["refunded"] for row in rows)
             is_exact = (final.get("balance"), final.get("reserved")) == (balance, 0)
             self.require("balance", is_exact, wallet_id, expected_balance=balance, final=final)
-            if (usage := host.usage.get(wallet_id)) and not (self.faults and self.faults.has_wrong_clocks):
+            if usage := host.usage.get(wallet_id):
                 sums = {name: sum(row[name] for row in rows) for name in USAGE_SUMS} | {"request_count": len(rows)}
                 self.require("usage", sums.items() <= usage.items(), wallet_id, usage=usage, expected=sums)
             for sample in filter(None, [*wallet.samples, final]):
@@ -311,17 +311,23 @@ class SafetyChecker:
             worker_id = worker.worker_id
             expected = paid_amounts[worker_id]
             self.require("earnings", worker.earnings == expected, worker_id, actual=worker.earnings, expected=expected)
-            own_epochs = {assignment.receipt: assignment.epoch for assignment in worker.assignments}
-            # A worker that continued its own stream is told the total for each of its epochs.
-            held_epochs = {(assignment.receipt, assignment.epoch) for assignment in worker.assignments}
             for claim in worker.claims:
                 row = host.ledger_receipts.get(claim.receipt, {})
                 amount = row["paid_amount"] if row.get("paid_worker_id") == worker_id else 0
-                own_epoch = own_epochs.get(claim.receipt)
+                is_paid_epoch = claim.epoch in self.list_paid_epochs(host, claim.receipt, worker_id)
                 if claim.status == "paid":
-                    is_true = claim.amount == amount and (claim.receipt, claim.epoch) in held_epochs
+                    is_true = claim.amount == amount and is_paid_epoch
                 elif claim.status == "expired":
                     is_true = claim.receipt in self.deleted_receipts
                 else:
-                    is_true = claim.status == "fenced" and (not amount or claim.epoch != own_epoch)
+                    is_true = claim.status == "fenced" and not (amount and is_paid_epoch)
                 self.require("claims", is_true, claim.receipt, claim=claim, row=row)
+
+    def list_paid_epochs(self, host: HostRecord, receipt: str, worker_id: str) -> list[int]:
+        """A worker that continued its own stream is told the total for each of its epochs."""
+        final = host.final_streams.get(receipt)
+        if not (final and final.reading.end and final.details):  # It is deleted, so only the workers' records remain.
+            return [seen.epoch for seen in self.assignments.get(receipt, []) if seen.worker_id == worker_id]
+        assignments = final.details["assignments"] if "reason" in final.reading.end else []
+        last_entries = itertools.takewhile(lambda entry: entry["worker_id"] == worker_id, reversed(assignments))
+        return [entry["epoch"] for entry in last_entries]

@@ -102,6 +102,7 @@ class TimingChecker:
             fault for fault in all_faults if fault.node_id.startswith("router") and fault.kind != "snapshot"
         ]
         self.router_faults += list_ledger_waits(faults or FaultRecord())
+        self.clock_offsets = [0, *(faults.router_clock_offsets if faults else [])]
         self.verdict = verdict
         self.workers = {worker.worker_id: worker for host in hosts for worker in host.workers}
         self.assignments: dict[tuple[str, int], Assignment] = {
@@ -151,10 +152,12 @@ class TimingChecker:
         ]
         return [(start, end) for start, end in outages if start < end]
 
-    def get_assignment_time(self, receipt: str, assignment: JsonObject) -> float:
-        """Prefer the worker's record if the leader's wall clock was wrong."""
-        seen = self.assignments.get((receipt, assignment["epoch"]))
-        return seen.time if seen and abs(seen.time - assignment["assigned_at"]) > 60 else assignment["assigned_at"]
+    def get_assignment_time(self, request: Request, assignment: JsonObject) -> float:
+        """Undo the offset of the leader's wall clock. Two offsets differ by more than twice a request's duration."""
+        times = [assignment["assigned_at"] - offset for offset in self.clock_offsets]
+        if seen := self.assignments.get((request.receipt, assignment["epoch"])):
+            return seen.time if abs(seen.time - times[0]) > 60 else times[0]
+        return min(times, key=lambda time: abs(time - request.readings[0].start_time))
 
     def require(self, check: str, condition: bool, is_excused: object, subject: str, **evidence: object) -> None:
         if not condition and (is_excused or not self.are_faults_known):
@@ -298,7 +301,7 @@ class TimingChecker:
             # The preemption is between the last token of the previous worker and this assignment.
             if not is_possible:
                 start_time = self.find_token_time(request.receipt, final, offset - 1) or start_time
-            assigned_time = self.get_assignment_time(request.receipt, assignment)
+            assigned_time = self.get_assignment_time(request, assignment)
             # A time outside the request is from a wrong clock.
             is_plausible = request.readings[0].start_time < assigned_time < request.end_time
             window = (start_time, max(start_time, assigned_time) if is_plausible else request.end_time)
@@ -317,7 +320,7 @@ class TimingChecker:
                 continue
             if successor["cause"] == "invalid" and get_answer_length(request.prompt) == 0:
                 continue  # An empty answer needs a second worker's confirmation.
-            handoff_time = self.get_assignment_time(request.receipt, successor)
+            handoff_time = self.get_assignment_time(request, successor)
             window = (handoff_time - 2 * REATTACH_SECONDS, handoff_time)
             outage_seconds = sum(
                 end - start for start, end in worker.disconnected_intervals if start < window[1] and end > window[0]

@@ -3,11 +3,12 @@
 import json
 import math
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 from audit.applications.answer_checker import assign_receipts, list_faults
-from audit.applications.records import ApplicationRecord, Call, KeyRecord
+from audit.applications.records import LOST_ERRORS, ApplicationRecord, Call, KeyRecord
 from audit.applications.volunteer_checker import list_reversible_receipts
-from audit.records import FaultRecord, JsonObject
+from audit.records import FaultRecord, Interval, JsonObject
 from audit.safety_checker import (
     DEFAULT_PRICE,
     USAGE_SUMS,
@@ -16,8 +17,10 @@ from audit.safety_checker import (
     list_token_ids,
     merge_resumed_epochs,
 )
+from audit.timing_checker import FAULT_AFTERMATH_SECONDS
 
 RELOAD_SECONDS = 4  # "Within about two seconds"
+CLOCK_CACHE_SECONDS = 2  # A node reads its offset every second.
 
 
 def count_prompt_tokens(body: JsonObject) -> int:
@@ -38,14 +41,25 @@ def compute_net_charge(rows: list[JsonObject]) -> int:
     return sum(row["charged"] - row["refunded"] for row in rows)
 
 
-def find_rate_excess(uses: list[tuple[float, float, int]], limit: int) -> tuple[float, float, int] | None:
+def list_clock_changes(record: FaultRecord) -> list[Interval]:
+    """Return the intervals in which the ledger's clock may have stepped. A failover replaces it by another node's."""
+    step_times = record.ledger_clock_step_times
+    faults = list_faults(record, min(step_times, default=math.inf), math.inf, "ledger")
+    changes = [(step_time - CLOCK_CACHE_SECONDS, step_time + CLOCK_CACHE_SECONDS) for step_time in step_times]
+    return changes + [(fault.start_time, fault.end_time + FAULT_AFTERMATH_SECONDS) for fault in faults]
+
+
+def find_rate_excess(
+    uses: list[tuple[float, float, int]], limit: int, clock_changes: Sequence[Interval]
+) -> tuple[float, float, int] | None:
     """Each use happened between its two times. Return an interval that certainly had more than the limit allows."""
     uses = sorted(uses, key=lambda use: use[1])
     for first_time in {use[0] for use in uses}:
         total = 0
         for start_time, end_time, amount in uses:
             total += amount * (start_time >= first_time)
-            if total > limit * (1 + max(0, end_time - first_time) / 60):
+            burst_count = 1 + sum(start < end_time and first_time < end for start, end in clock_changes)
+            if total > limit * (burst_count + max(0, end_time - first_time) / 60):
                 return first_time, end_time, total
     return None
 
@@ -73,8 +87,7 @@ class BillingChecker:
         for key in self.record.keys:
             self.check_key(key)
         self.check_wallets()
-        if not self.faults.has_wrong_clocks:
-            self.check_usage()
+        self.check_usage()
         self.check_volunteers()
 
     def list_possible_prices(self, call: Call) -> list[JsonObject]:
@@ -151,12 +164,25 @@ class BillingChecker:
         expected = 0 if is_reversed else sum(row["charged"] for row in rows if row["receipt"] in received)
         is_exact = compute_net_charge(rows) == expected and all(0 <= row["refunded"] <= row["charged"] for row in rows)
         evidence = {"attempts": call.attempts, "has_key": call.has_idempotency_key, "rows": rows}
-        faults = list_faults(self.faults, call.attempts[0].start_time, call.attempts[-1].end_time, "router")
-        # docs/openai.md: the charge of a lost response stays if no later retry reaches a router.
-        if not is_exact and not received and faults and compute_net_charge(rows) <= max(row["charged"] for row in rows):
+        if not is_exact and not received and self.may_keep_lost_charge(call, rows):
             self.verdict.inconclusive["one_bill"].append(f"{call.call_id} {evidence}")
         else:
             self.require("one_bill", is_exact, call.call_id, **evidence)
+
+    def may_keep_lost_charge(self, call: Call, rows: list[JsonObject]) -> bool:
+        """docs/guarantees.md: the charge of one lost response stays if no later retry reaches a router.
+
+        With a key, it stays until a repeat gets the answer, so a router's 503 does not refund it.
+        """
+        retried_receipts = [] if call.has_idempotency_key else self.record.router_responses.get(call.call_id, [])[:-1]
+        charged_rows = [row for row in rows if row["refunded"] != row["charged"]]
+        return (
+            len(charged_rows) == 1
+            and 0 <= charged_rows[0]["refunded"] < charged_rows[0]["charged"]
+            and charged_rows[0]["receipt"] not in retried_receipts
+            and call.attempts[-1].error in LOST_ERRORS
+            and bool(list_faults(self.faults, call.attempts[0].start_time, call.attempts[-1].end_time, "router"))
+        )
 
     def check_key(self, key: KeyRecord) -> None:
         calls = [call for call in self.record.calls if call.key_id == key.key_id and call.attempts]
@@ -174,22 +200,21 @@ class BillingChecker:
                 is_refused = any(attempt.error == "model_not_allowed" for attempt in call.attempts)
                 is_right = not is_refused if is_allowed else not self.rows_by_call[call.call_id]
                 self.require("allowed_models", is_right, call.call_id, attempts=call.attempts)
-        if self.faults.has_wrong_clocks:
-            return
+        changes = list_clock_changes(self.faults)
         if limit := key.limits.get("requests_per_minute"):
             uses = [
                 (call.attempts[0].start_time, call.attempts[-1].end_time, 1)
                 for call in calls
                 if call.answers[-1].receipt
             ]
-            self.require("rates", not (excess := find_rate_excess(uses, limit)), key.key_id, excess=excess)
+            self.require("rates", not (excess := find_rate_excess(uses, limit, changes)), key.key_id, excess=excess)
         if limit := key.limits.get("tokens_per_minute"):
             uses = [
                 (call.attempts[0].start_time, call.settlement_time, row["prompt_token_count"] + row["token_count"])
                 for call in calls
                 if (row := call.settlement).get("token_count")
             ]
-            self.require("rates", not (excess := find_rate_excess(uses, limit)), key.key_id, excess=excess)
+            self.require("rates", not (excess := find_rate_excess(uses, limit, changes)), key.key_id, excess=excess)
 
     def check_budget(self, key: KeyRecord, calls: list[Call]) -> None:
         for sample in key.samples:

@@ -212,12 +212,19 @@ class ApplicationLoad:
         def follow_call(call: Call) -> None:
             self.tasks.create_task(self.follow_call(call, api_key))
 
-        network = openai.DefaultAsyncHttpxClient(event_hooks={"response": [self.lose_response]})
+        network = openai.DefaultAsyncHttpxClient(event_hooks={"response": [self.record_response, self.lose_response]})
         async with openai.AsyncOpenAI(base_url=f"{self.proxy_url}/v1", api_key=api_key, http_client=network) as sdk:
             users = [
                 User(self.record, key, sdk, self.api, self.create_random(), follow_call) for _ in range(user_count)
             ]
             await asyncio.gather(*map(run_user, users))
+
+    async def record_response(self, response: httpx2.Response) -> None:
+        """HAProxy's own errors are HTML."""
+        is_from_router = response.headers.get("Content-Type", "").startswith(("application/json", "text/event-stream"))
+        if response.request.method == "POST" and is_from_router:
+            call_id = json.loads(response.request.content)["user"]
+            self.record.router_responses.setdefault(call_id, []).append(response.headers.get("X-Request-Id", ""))
 
     async def lose_response(self, response: httpx2.Response) -> None:
         """Fail as the network between an SDK and the proxy can, so that the SDK retries an answer that is charged."""
@@ -283,7 +290,7 @@ class ApplicationLoad:
             record.ledger_receipts |= {row["receipt"]: row for row in rows}
             wallet.final = await self.manage(f"/wallets/{wallet.wallet_id}")
             if record.features_time:
-                path = f"/usage?wallet_id={wallet.wallet_id}&group_by=wallet,key,user,model"
+                path = f"/usage?wallet_id={wallet.wallet_id}&since=0&group_by=wallet,key,user,model"
                 record.usage_rows += await self.list_pages(path, "rows")
         for key in record.keys:
             key.final = await self.manage(f"/wallets/{key.wallet_id}/keys/{key.key_id}")

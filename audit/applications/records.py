@@ -84,6 +84,8 @@ class Join(Struct):
 class ApplicationRecord(Struct):
     features_time: float = 0  # When the load learned of cluster version 2. It is 0 if it never did.
     calls: list[Call] = []
+    router_responses: dict[str, list[str]] = {}
+    """By call id, the receipt or "" of each response that a router gave to an SDK's POST, including lost ones."""
     keys: list[KeyRecord] = []
     wallets: list[WalletRecord] = []
     workers: list[WorkerRecord] = []

@@ -12,13 +12,19 @@ MIN_LIE_TOKENS = 8
 
 
 def list_reversible_receipts(record: ApplicationRecord) -> set[str]:
-    """Return the streams of which a convicted worker had an epoch."""
+    """Return the streams whose pay was clawed back, or in which a convicted worker had an epoch but earned nothing."""
     convicted_ids = {key for key, account in record.volunteers.items() if account["audit_state"] == "convicted"}
+    kept_receipts = {
+        receipt
+        for receipt, row in record.ledger_receipts.items()
+        if row["paid_amount"] and row["paid_worker_id"] in convicted_ids
+    }
+    kept_receipts -= {transfer["transfer_id"].removeprefix("audit:") for transfer in record.clawbacks}
     return {
         receipt
         for receipt, final in record.final_streams.items()
         if final.details and any(entry["worker_id"] in convicted_ids for entry in final.details["assignments"])
-    }
+    } - kept_receipts
 
 
 class VolunteerChecker:

@@ -129,6 +129,35 @@ def test_replacement_of_a_connected_worker_is_decided_under_a_fault(fault_target
     assert_verdict(checker, "reattachment", is_violation)
 
 
+@pytest.mark.parametrize(("fault_targets", "is_violation"), FAULT_CASES)
+def test_handoff_that_only_a_wrong_clock_has_dated_is_judged_at_its_true_time(fault_targets, is_violation):
+    checker = build_checker(build_worker(token_times=[105]), fault_targets)
+    checker.clock_offsets += [700, -90_000]
+    request, final = build_replaced_stream("detached")
+    final.details["assignments"][1]["assigned_at"] -= 90_000
+
+    checker.check_reattachment(request, final)
+
+    assert_verdict(checker, "reattachment", is_violation)
+
+
+@pytest.mark.parametrize(
+    ("ledger_node_count", "ledger_end_time", "is_violation"), [(1, 120, False), (1, 95, True), (3, 120, True)]
+)
+def test_restart_excuses_an_interruption_only_while_the_ledger_is_down(
+    ledger_node_count, ledger_end_time, is_violation
+):
+    worker = WorkerRecord("idle", MAIN_MODEL, True, available_intervals=[(0, 200)], connections=[(0, "ws://own:8401")])
+    faults = [Fault("kill", f"router-{index}", f"host-{index}", "intact", 90, 92) for index in range(2)]
+    faults.append(Fault("kill", "ledger-0", "ledger", "intact", 90, ledger_end_time))
+    record = FaultRecord(faults, ledger_node_count=ledger_node_count)
+    checker = TimingChecker([HostRecord(30, workers=[worker])], record, Verdict())
+
+    checker.check_idle_workers(RECEIPT, MAIN_MODEL, 105, 115, set())
+
+    assert_verdict(checker, "needless_interruption", is_violation)
+
+
 @pytest.mark.parametrize(
     ("kind", "second_start_time", "ledger_start_time", "is_outage"),
     [("kill", 11, 10, True), ("pause", 11, 10, False), ("kill", 18, 10, False), ("kill", 11, 19, False)],
