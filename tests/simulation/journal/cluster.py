@@ -2,10 +2,12 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
 import msgspec
 
+from nobleflow.journal.archive.archive_file import ARCHIVE_SUFFIX
 from nobleflow.journal.config import JournalConfig
 from nobleflow.journal.consensus.voter_configuration import list_holders
 from nobleflow.journal.interface import Member
@@ -83,6 +85,8 @@ class Node:
                 node.process_id for node in self.cluster.nodes if node.is_up and node is not self
             ],
         )
+        self.journal.delete_archive_item = partial(self._record_deletion_request, self.journal.delete_archive_item)
+        self.disk.check_overwrite = self._check_overwrite
         self.is_up = True
 
     def crash(self) -> None:
@@ -150,6 +154,8 @@ class Node:
         assert segment_id in self.journal.list_open_segments(), f"{self} applied an entry after release_segment"
         applied = self.applied.setdefault(segment_id, [])
         if is_overwritten(payload):
+            key = segment_id, len(applied)
+            assert key in self.cluster.overwritten_keys or self.cluster.is_erasure_due(key), f"{key} is overwritten"
             self.journal.expect_archive_item(segment_id, len(applied))
             payload = self.cluster.committed[segment_id][len(applied)]
         else:
@@ -173,6 +179,22 @@ class Node:
         self.released_segment_ids.append(segment_id)
         self.cluster.release_times.setdefault(segment_id, self.cluster.now)
 
+    def _record_deletion_request(self, delete_item: Callable[[SegmentId, int], bool], *key) -> bool:
+        self.cluster.deleted_keys.add(key)
+        return delete_item(*key)
+
+    def _check_overwrite(self, name: str, previous_content: bytes) -> None:
+        """An entry may leave a log file only if its erasure is due, or if an archive on the same disk has it."""
+        content = self.disk.files.get(name, b"")
+        if not name.endswith(".log") or content == previous_content:
+            return
+        archives = [data for file_name, data in self.disk.files.items() if file_name.endswith(ARCHIVE_SUFFIX)]
+        for payload, keys in self.cluster.commit_positions.items():
+            if content.count(payload) < previous_content.count(payload):
+                is_due = any(map(self.cluster.is_erasure_due, keys))
+                assert is_due or any(payload in data for data in archives), f"{self} overwrote {payload[:20]!r} early"
+                self.cluster.overwritten_keys.update(keys)
+
     def _schedule_completion(self, queue: StorageQueue) -> None:
         self.completion_times[queue] = self.cluster.now + self.cluster.draw_write_delay()
 
@@ -190,6 +212,9 @@ class JournalCluster:
         self.committed: dict[SegmentId, list[bytes]] = {}
         self.commit_times: dict[tuple[SegmentId, int], float] = {}
         self.commit_positions: dict[bytes, list[tuple[SegmentId, int]]] = {}
+        self.deleted_keys: set[tuple[SegmentId, int]] = set()
+        """The items whose deletion was requested."""
+        self.overwritten_keys: set[tuple[SegmentId, int]] = set()
         self.states: list[list[bytes]] = []
         self.release_times: dict[SegmentId, float] = {}
         self.added_ids: dict[SegmentId, tuple[ProcessId, ...]] = {}
@@ -260,6 +285,9 @@ class JournalCluster:
         assert committed[position] == payload or not self.checks_agreement, (
             f"two entries committed at {position=}: {committed[position][:20]!r} and {payload[:20]!r}"
         )
+
+    def is_erasure_due(self, key: tuple[SegmentId, int]) -> bool:
+        return key in self.deleted_keys or self.now - self.commit_times[key] >= self.config.retention_seconds - 1e-6
 
     def settle(self) -> None:
         """Run everything that is due, without advancing time."""

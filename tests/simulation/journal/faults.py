@@ -186,6 +186,7 @@ class FaultRun:
                 self.repairs.append((repair_time, node.stalled_queues.clear))
             case "disk":
                 disk, node.disk.free_bytes = node.disk, 0
+                disk.is_copy_on_write = self.entry_count % 2 == 1
                 self.repairs.append((repair_time, lambda: setattr(disk, "free_bytes", 1 << 40)))
             case "snapshot":
                 self.snapshots[node].append(node.disk.copy())

@@ -31,6 +31,35 @@ def test_deleted_prompt_leaves_a_full_disk_with_two_routers_left():
     assert has_log_payload(full, b"<a prompt that is kept>")
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_prompt_whose_overwrite_a_full_disk_refuses_is_erased_once_it_has_space(is_restarted):
+    cluster = JournalCluster()
+    leader, full, _ = cluster.nodes
+    segment_id = fill_segment(cluster, [PROMPT, b"kept"])
+    free_bytes, full.disk.free_bytes, full.disk.is_copy_on_write = full.disk.free_bytes, 0, True
+    cluster.run_until(lambda: leader.journal.delete_archive_item(segment_id, 0))
+    cluster.advance_time(ERASURE_SECONDS)
+    assert has_log_payload(full, PROMPT) and full.read_archive(segment_id) == [None, b"kept"]
+
+    full.disk.free_bytes = free_bytes
+    if is_restarted:
+        full.restart()
+
+    cluster.run_until(lambda: not has_payload(full, PROMPT), ERASURE_SECONDS)
+    cluster.assert_convergence(segment_id)
+    assert full.read_archive(segment_id)[:2] == [None, b"kept"] and not full.journal.get_statistics().corruption_count
+
+
+def test_observer_reports_an_overwrite_before_the_erasure_is_due(monkeypatch):
+    monkeypatch.setattr("nobleflow.journal.archive.store.ArchiveStore.is_prompt_erasable", lambda *_: True)
+    cluster = JournalCluster()
+    fill_segment(cluster, [PROMPT])
+    cluster.nodes[1].disk.free_bytes = 0
+
+    with pytest.raises(AssertionError, match=r"overwrote .* early"):
+        cluster.advance_time(ERASURE_SECONDS)
+
+
 def test_entry_after_an_overwritten_prompt_survives_the_loss_of_the_other_copy():
     cluster = JournalCluster()
     leader, full, absent = cluster.nodes

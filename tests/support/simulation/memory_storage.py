@@ -26,7 +26,10 @@ class MemoryDisk:
         self.files: dict[str, bytearray] = {}
         self.disk_id: int | None = None
         self.free_bytes = 1 << 40
-        """While this is 0, every write fails, except an `OverwriteFile`."""
+        """While this is 0, every write fails, except an `OverwriteFile` unless `is_copy_on_write`."""
+        self.is_copy_on_write = False
+        self.check_overwrite: Callable[[str, bytes], None] = lambda name, previous_content: None
+        """Called after each `OverwriteFile`."""
         self.is_failing = False
         """While set, every write fails although there is space."""
         self.is_unreadable: Callable[[ReadFile], bool] = lambda _: False
@@ -75,13 +78,26 @@ class MemoryDisk:
             case ReplaceFile(name, build_content):
                 self.files[name] = bytearray(build_content())
             case OverwriteFile(name, build_writes):
+                previous_content = bytes(self.files.get(name, b""))
                 for offset, data in build_writes(partial(self.read_file, name)):
                     assert offset + len(data) <= len(self.files[name]), f"an overwrite extends {name=}"
                     self.run_operation(WriteFile(name, offset, data))
+                self.check_overwrite(name, previous_content)
             case TruncateFile(name, size_bytes):
                 del self.files.setdefault(name, bytearray())[size_bytes:]
             case DeleteFile(name):
                 self.files.pop(name, None)
+
+    def run_overwrite(self, overwrite: OverwriteFile) -> bytes | None:
+        """As on a real disk, the result is None if a write fails."""
+        if self._refuses_overwrites():
+            writes = overwrite.build_writes(partial(self.read_file, overwrite.name))
+            return None if next(iter(writes), None) else b""
+        self.run_operation(overwrite)
+        return b""
+
+    def _refuses_overwrites(self) -> bool:
+        return self.is_failing or (self.is_copy_on_write and self.free_bytes == 0)
 
     def interrupt_overwrite(self, overwrite: OverwriteFile, random: Random) -> None:
         """Stop in a random one of its writes, which keeps random sectors."""
@@ -130,7 +146,10 @@ class MemoryStorage:
     def complete_operations(self, queue: StorageQueue) -> StorageCompletion:
         contents = []
         for operation in self.batches.pop(queue):
-            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | OverwriteFile | ReadFile):
+            if isinstance(operation, OverwriteFile):
+                contents.append(self.disk.run_overwrite(operation))
+                continue
+            if self.disk.free_bytes == 0 and not isinstance(operation, DeleteFile | ReadFile):
                 return StorageCompletion(queue, "[Errno 28] No space left on device")
             if self.disk.is_failing and not isinstance(operation, ReadFile):
                 return StorageCompletion(queue, "[Errno 5] Input/output error")
