@@ -5,6 +5,8 @@ from collections import Counter
 from functools import partial
 from math import inf
 from random import Random
+from types import SimpleNamespace
+from unittest.mock import patch
 
 from nobleflow.protocol.generation import GRAMMAR
 from nobleflow.protocol.prices import ModelPrice
@@ -41,7 +43,9 @@ logger = logging.getLogger(__name__)
 def run_scenario(kind, seed):
     """Raise AssertionError if a promise is broken. Return counts of what happened."""
     random = Random(f"{kind}-{seed}")
-    with randomize_limits(random):
+    id_random = Random(seed)  # The id of an SDK's retry is in frames and in the ledger.
+    seeded_secrets = SimpleNamespace(token_hex=lambda byte_count: id_random.randbytes(byte_count).hex())
+    with randomize_limits(random), patch("nobleflow.api.openai.retries.secrets", seeded_secrets):
         return _finish_run(SCENARIOS[kind](random))
 
 

@@ -1,5 +1,7 @@
 """Fixed seeds of the random scenario, and defects that those seeds must expose."""
 
+from hashlib import sha256
+
 import pytest
 
 from nobleflow.dataplane.readers import ReaderTable, TokenOutput
@@ -10,6 +12,7 @@ from nobleflow.scheduling.handoff import job_proxy
 from nobleflow.scheduling.messages import PrepareJob
 from nobleflow.streams import service
 from nobleflow.streams.leader import stream_leader as leader
+from tests.simulation.cluster import routers
 from tests.simulation.cluster.scenario import run_scenario
 from tests.support.seed_sweeps import build_sweep
 
@@ -54,8 +57,20 @@ def test_promises_hold_in_random_scenarios(scenario):
     assert token_count > 0
 
 
-def test_a_seed_reproduces_its_run():
-    assert run_scenario("faults", 7) == run_scenario("faults", 7)
+@pytest.mark.parametrize(("kind", "seed"), [("faults", 7), ("workers", 13)])
+def test_a_seed_reproduces_its_run(monkeypatch, kind, seed):
+    encode_frame, frames = routers.encode_peer_frame, []
+
+    def record_frame(*arguments):
+        frames.append(bytes(frame := encode_frame(*arguments)))
+        return frame
+
+    def run_seed():
+        frames.clear()
+        return run_scenario(kind, seed), len(frames), sha256(b"".join(frames)).digest()
+
+    monkeypatch.setattr(routers, "encode_peer_frame", record_frame)
+    assert run_seed() == run_seed()
 
 
 def commit_without_followers(self):
@@ -77,7 +92,7 @@ def reverse_prefix(receipt, worker_id, request, max_tokens, prefix_token_ids, *a
         (Leadership, "advance_commit", commit_without_followers),
         (StreamSummary, "get_paid_tokens", pay_last_worker_for_all_tokens),
         (job_proxy, "PrepareJob", reverse_prefix),
-        (leader.StreamLeader, "_settle_credits", lambda self, now: None),
+        (leader.StreamLeader, "_settle_credits", lambda self, now, **_: None),
         (ReaderTable, "send_keepalives", lambda self, is_late: None),
         (TokenOutput, "hide_stop_strings", lambda self, strings: None),
         (

@@ -24,6 +24,7 @@ from nobleflow.protocol.ledger import (
     Reserve,
     Settle,
 )
+from nobleflow.protocol.prices import StreamPrice
 
 HOUR_START = 7200
 MID_HOUR = HOUR_START + 1800
@@ -195,6 +196,22 @@ def test_false_claims_gain_at_most_4096_credits_and_2_percent_of_the_deposits(ki
     ledger.apply_operations(Deposit("wallet", "payment", 50_000))
     forge_refunds(ledger, kind)
     assert ledger.state.earnings["worker"] - ledger.get_net_charge() == 4096 + 3000
+
+
+def test_allowance_is_4096_tokens_at_the_highest_price_that_was_refunded():
+    def forge_priced_refunds(token_credits, answer_count):
+        for _ in range(answer_count):
+            attempt = Attempt(0, 100, is_undelivered=True)
+            attempt.reserve.price = StreamPrice(token_credits)
+            ledger.run_attempts(attempt)
+        return ledger.state.earnings["worker"] - ledger.get_net_charge()
+
+    ledger = Ledger(1_000_000)
+    ledger.state.has_log = True
+
+    assert forge_priced_refunds(3, 200) == 3 * 4096 + 20_000
+    assert forge_priced_refunds(7, 1) == 3 * 4096 + 20_000 + 700
+    assert forge_priced_refunds(2, 200) == 7 * 4096 + 20_000
 
 
 def test_deposits_that_are_taken_out_again_do_not_raise_the_budget():
