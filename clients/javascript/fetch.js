@@ -142,7 +142,7 @@ class Call {
     for (;;) {
       try {
         const response = await (this.#awaitsWholeAnswer
-          ? this.#reader.readWithoutKeepalives(WHOLE_ANSWER_HEDGE_MS, this.#probeRouter)
+          ? this.#reader.readWithoutKeepalives(WHOLE_ANSWER_HEDGE_MS, this.#probeRouter, this.#mayQueueProbes)
           : this.#reader.read(this.#failover.hedgeAfterMs));
         this.#failover.recordProgress();
         this.#isStreaming = isEventStream(response);
@@ -181,6 +181,11 @@ class Call {
     const countFinalError = () => this.#finalErrorCount++;
     return new Attempt(this.#pool, url, init, timeoutMs, this.#isStreaming, countFinalError, this.#hidesEarlierOutcome);
   };
+
+  /** A dispatcher or a browser may limit its connections, and a probe then waits behind healthy calls. */
+  get #mayQueueProbes() {
+    return Boolean(this.#init.dispatcher) || !globalThis.process?.versions?.node;
+  }
 
   /** A router answers it without the ledger or a quorum, also behind a load balancer. */
   #probeRouter = async (routerUrl, signal) => {

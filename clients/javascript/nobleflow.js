@@ -20,6 +20,8 @@ const OVERLOAD_AVOIDANCE_MS = 10000;
 const MAX_REFUSAL_BACKOFF_MS = 4000;
 // A request without a receipt is withdrawn after this time without a read, since a garbage collection may never come.
 const UNREAD_REQUEST_MS = 30000;
+// A router cancels a stream 2 s after its close report, and then releases its credits.
+const RELEASE_MS = 3000;
 // Tokens are charged until the cancellation arrives.
 const CANCELLATION_HEDGE_AFTER_MS = 250;
 // A hedge that is silent for this long stays open, since its router may be busy, and the next router gets one too.
@@ -94,12 +96,12 @@ export class NobleflowClient {
 
   /** Ends the stream unless it has ended, and returns its end marker. */
   cancelStream(receipt) {
-    return this.#fetchDocument(`/v1/streams/${encodeURIComponent(receipt)}/cancel`, { method: "POST" }, CANCELLATION_HEDGE_AFTER_MS);
+    return fetchDocument(this.#pool, `/v1/streams/${encodeURIComponent(receipt)}/cancel`, { method: "POST" }, CANCELLATION_HEDGE_AFTER_MS);
   }
 
   /** Withdraws a request with `attemptIndex` whose receipt never arrived. It ends, and is not charged. */
   async withdrawRequest(idempotencyKey) {
-    await this.#fetchDocument("/v1/streams/close", buildCloseOptions(idempotencyKey), CANCELLATION_HEDGE_AFTER_MS);
+    await fetchDocument(this.#pool, "/v1/streams/close", buildCloseOptions(idempotencyKey), CANCELLATION_HEDGE_AFTER_MS);
   }
 
   /** Returns the answer of a stream that has ended, with its tool calls. */
@@ -125,21 +127,21 @@ export class NobleflowClient {
 
   /** Sends an idempotent request without a body to the routers in turn. */
   fetchJson(path, method = "GET", hedgeAfterMs = null) {
-    return this.#fetchDocument(path, { method }, hedgeAfterMs);
+    return fetchDocument(this.#pool, path, { method }, hedgeAfterMs);
   }
+}
 
-  async #fetchDocument(path, options, hedgeAfterMs) {
-    const failover = new Failover(this.#pool);
-    const createAttempt = (routerUrl) => new DocumentAttempt(failover, routerUrl, path, options, RESPONSE_TIMEOUT_MS);
-    const reader = new HedgedReader(failover, createAttempt);
-    for (;;) {
-      try {
-        const value = await reader.read(hedgeAfterMs);
-        failover.recordProgress();
-        return value;
-      } catch (error) {
-        await handleFailure(failover, error);
-      }
+async function fetchDocument(pool, path, options, hedgeAfterMs, signal) {
+  const failover = new Failover(pool, signal);
+  const createAttempt = (routerUrl) => new DocumentAttempt(failover, routerUrl, path, options, RESPONSE_TIMEOUT_MS);
+  const reader = new HedgedReader(failover, createAttempt);
+  for (;;) {
+    try {
+      const value = await reader.read(hedgeAfterMs);
+      failover.recordProgress();
+      return value;
+    } catch (error) {
+      await handleFailure(failover, error);
     }
   }
 }
@@ -242,7 +244,10 @@ class Stream {
   async *#readTokens() {
     this.#closeReport.stopTimer();
     if (this.#closeReport.hasExpired) {
-      // The report has closed the key.
+      // The report may still be in its backoff, and the new request may need the credits that it frees.
+      const { pool, signal } = this.#failover;
+      await fetchDocument(pool, "/v1/streams/close", buildCloseOptions(this.#idempotencyKey), CANCELLATION_HEDGE_AFTER_MS, signal);
+      await sleep(RELEASE_MS, signal);
       [this.#idempotencyKey, this.#attemptCount] = [generateKey(), 0];
       this.#closeReport = new CloseReport(this.#failover, this.#idempotencyKey, false);
     }
@@ -746,10 +751,10 @@ export class HedgedReader {
   /**
    * Silence proves nothing here, so the first attempt stays open while a second visits the others in turn.
    * The read fails once those attempts, and the probes of the silent routers, have failed for the retry timeout.
-   * `probeRouter(routerUrl, signal)` rejects unless that router answers.
+   * `probeRouter(routerUrl, signal)` rejects unless that router answers. With `mayQueueProbes`, its timeout is no failure.
    */
-  readWithoutKeepalives(intervalMs, probeRouter) {
-    const rotateHedges = (read) => this.#rotateHedges(read, intervalMs, probeRouter);
+  readWithoutKeepalives(intervalMs, probeRouter, mayQueueProbes) {
+    const rotateHedges = (read) => this.#rotateHedges(read, intervalMs, probeRouter, mayQueueProbes);
     return this.#read(rotateHedges, rotateHedges);
   }
 
@@ -800,7 +805,7 @@ export class HedgedReader {
     return null;
   }
 
-  async #rotateHedges(read, minIntervalMs, probeRouter) {
+  async #rotateHedges(read, minIntervalMs, probeRouter, mayQueueProbes) {
     let [intervalMs, overloadStartTime, failureStartTime] = [minIntervalMs, null, null];
     for (let roundTime = performance.now() + intervalMs; !(await waitForAnyRead([read], roundTime - performance.now())); ) {
       roundTime = performance.now() + intervalMs;
@@ -823,7 +828,7 @@ export class HedgedReader {
         }
       }
       const [probeTime, timeoutMs] = [performance.now(), Math.min(minIntervalMs, RESPONSE_TIMEOUT_MS)];
-      if (!hasRefusal && (await areRoutersSilent(new Set([read.routerUrl, ...silentUrls]), probeRouter, timeoutMs, read))) {
+      if (!hasRefusal && (await areRoutersSilent(new Set([read.routerUrl, ...silentUrls]), probeRouter, mayQueueProbes, timeoutMs, read))) {
         [failureStartTime, intervalMs] = [failureStartTime ?? probeTime, minIntervalMs];
         roundTime = Math.min(roundTime, probeTime + intervalMs);
         if (performance.now() - failureStartTime >= this.#failover.pool.retryTimeoutMs) {
@@ -885,12 +890,12 @@ async function waitForAnyRead(reads, timeoutMs) {
 }
 
 /** Returns whether no probe succeeds within `timeoutMs`, and `read` stays pending meanwhile. */
-async function areRoutersSilent(routerUrls, probeRouter, timeoutMs, read) {
+async function areRoutersSilent(routerUrls, probeRouter, mayQueueProbes, timeoutMs, read) {
   if (read.state !== "pending") return false;
   const controller = new AbortController();
   const probes = startRead({ read: () => Promise.any([...routerUrls].map((url) => probeRouter(url, controller.signal))) });
   await waitForAnyRead([read, probes], timeoutMs);
-  const isSilent = read.state === "pending" && probes.state !== "succeeded";
+  const isSilent = read.state === "pending" && (probes.state === "pending" ? !mayQueueProbes : probes.state !== "succeeded");
   controller.abort();
   return isSilent;
 }

@@ -34,7 +34,11 @@ async function readAfterDelays(request) {
   mock.timers.enable({ apis: ["setTimeout"] });
   for (const delayMs of [0, 29000, 29000, 30000]) {
     mock.timers.tick(delayMs);
-    await assert.rejects(stream.readText());
+    let isPending = true;
+    const read = assert.rejects(stream.readText()).finally(() => (isPending = false));
+    // A withdrawn request first waits for the release of its credits.
+    while (await new Promise(setImmediate).then(() => isPending)) mock.timers.tick(10);
+    await read;
     keyCounts.push(requestKeys.size);
   }
   createResponse = () => new Response('event: accepted\ndata: {"receipt": "receipt"}\n\nevent: done\ndata: {}\n\n');

@@ -8,6 +8,8 @@ import weakref
 from dataclasses import dataclass, field
 from functools import partial
 
+import aiohttp
+
 from nobleflow.client.attempts import EventAttempt, Request, create_session, fetch_document
 from nobleflow.client.background_reports import (
     REPORT_TIMEOUT_SECONDS,
@@ -50,11 +52,13 @@ class CloseReports:
     def record_receipt(self, key: str) -> None:
         self._requests.pop(key, None)
 
-    def start_report(self, key: str) -> None:
-        """A report costs a lookup in the ledger, whose overload may be what has rejected all attempts."""
+    def start_report(self, key: str) -> bool:
+        """Return whether it is needed. It is a lookup in the ledger, whose overload may have refused the attempts."""
         request = self._requests.pop(key, None)
         if request and self._pid == os.getpid() and not all(attempt.is_rejected for attempt in request.attempts):
             self._reports.add(BackgroundReport(partial(self._send_report, key)))
+            return True
+        return False
 
     async def finish_reports(self) -> None:
         for key in list(self._requests):
@@ -68,17 +72,21 @@ class CloseReports:
 
     async def _send_report(self, key: str) -> bool:
         """Try each router once. Return whether one has given a final answer."""
-        request = Request("POST", "/v1/streams/close", headers={"Idempotency-Key": key, "Nobleflow-Attempt": "0"})
         urls = [self._pool.preferred_url, *self._pool.urls]
         pool = RouterPool(urls, _HEDGE_AFTER_SECONDS, self._pool.idle_timeout_seconds, retry_timeout_seconds=0)
         try:
             async with create_session(self._pool.api_key, self._ssl_context) as session:
-                await fetch_document(session, pool, request, _HEDGE_AFTER_SECONDS)
+                await post_report(session, pool, key)
         except ApiError as error:
             return error.status not in (408, 429)
         except ClusterUnreachableError:
             return False
         return True
+
+
+async def post_report(session: aiohttp.ClientSession, pool: RouterPool, key: str) -> None:
+    request = Request("POST", "/v1/streams/close", headers={"Idempotency-Key": key, "Nobleflow-Attempt": "0"})
+    await fetch_document(session, pool, request, _HEDGE_AFTER_SECONDS)
 
 
 def _start_reports_at_exit() -> None:

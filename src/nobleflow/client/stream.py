@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import threading
+import time
 import uuid
 import weakref
 from collections import deque
@@ -16,7 +17,7 @@ import aiohttp
 from msgspec.json import decode
 
 from nobleflow.client.attempts import ATTEMPT_ERRORS, EventAttempt, Request, handle_failure
-from nobleflow.client.close_reports import CloseReports
+from nobleflow.client.close_reports import CloseReports, post_report
 from nobleflow.client.errors import ApiError, NobleflowError, StreamInterruptedError
 from nobleflow.client.failover import Failover, RouterPool
 from nobleflow.client.hedging import HedgedReader
@@ -27,6 +28,8 @@ UNREAD_REQUEST_SECONDS = 30.0
 """A request without a receipt is withdrawn after this time without a read. Only a garbage collection would show that
 the application has dropped its stream, because the errors of a failed read are in reference cycles.
 """
+RELEASE_SECONDS = 3.0
+"""A router cancels a stream 2 s after its close report, and then releases its credits."""
 
 
 class AsyncStream:
@@ -73,6 +76,8 @@ class AsyncStream:
         self._is_background = is_background
         """No report ends a running background stream, so its request must keep its key."""
         self._withdrawal_timer: asyncio.TimerHandle | None = None
+        self._withdrawn_key: str | None = None
+        self._release_time = 0.0
         self._events: deque[tuple[bytes, bytes]] = deque()
         self._unreturned_tokens: deque[Tokens] = deque()
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -194,14 +199,24 @@ class AsyncStream:
     def _withdraw_request(self) -> None:
         """The report closes the key, so a later read sends the request with a new one."""
         if self._close_reports and self.receipt is None:
-            self._close_reports.start_report(self._idempotency_key)
+            if self._close_reports.start_report(self._idempotency_key):
+                self._withdrawn_key = self._idempotency_key
             self._idempotency_key, self._attempt_indexes = uuid.uuid4().hex, count()
 
     def _disconnect_if_idle(self) -> None:
         if self._read_scope is None and not self._polled_read.is_lingering:
             self._reader.start_closing()
 
+    async def _complete_withdrawal(self) -> None:
+        """The report may still be in its backoff, and the new request may need the credits that it frees."""
+        if self._withdrawn_key:
+            await post_report(self._session, self._pool, self._withdrawn_key)
+            self._withdrawn_key, self._release_time = None, time.monotonic() + RELEASE_SECONDS
+        if (delay_seconds := self._release_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay_seconds)
+
     async def _read_tokens(self) -> None:
+        await self._complete_withdrawal()
         while self._done is None and not self._is_closed:
             try:
                 if not self._events:

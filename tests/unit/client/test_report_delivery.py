@@ -138,6 +138,25 @@ async def test_request_without_a_read_is_withdrawn_and_a_later_read_has_a_new_ke
             assert set(await wait_until(lambda: router.reports, 30)) == {(CLOSE_PATH, first_key)}
 
 
+async def test_read_after_a_withdrawal_sends_no_new_key_before_the_report_is_answered(monkeypatch):
+    monkeypatch.setattr("nobleflow.client.stream.UNREAD_REQUEST_SECONDS", 0)
+    monkeypatch.setattr("nobleflow.client.stream.RELEASE_SECONDS", 0, raising=False)
+    report_responses = [encode_response(503)]
+    async with (
+        serve_responses([encode_response(502)], report_responses) as router,
+        AsyncClient(router.url, API_KEY, hedge_after_seconds=None, retry_timeout_seconds=0) as client,
+    ):
+        stream, key_counts = client.create_stream(**REQUEST), []
+        for status in (503, 503, 204):
+            report_responses[0] = encode_response(status)
+            with pytest.raises(ClusterUnreachableError):
+                await stream.read_text()
+            key_counts.append(len({key for _, key in router.calls}))
+            await asyncio.sleep(0.01)  # A timer of 0 s runs first.
+
+    assert key_counts == [1, 1, 2]
+
+
 async def test_native_client_retries_after_the_429_of_a_proxy():
     async with (
         serve_responses([encode_response(429), encode_document(200, {"object": "list", "data": []})]) as router,
@@ -152,7 +171,7 @@ async def test_native_client_retries_after_the_429_of_a_proxy():
         ("repeatRefusedReport", [503, 429, 204]),
         ("abortAfterTimeout", [204]),
         ("dropAfterTimeout", [204]),
-        ("waitAfterTimeout", [204]),
+        ("waitAfterTimeout", [204, 204]),
         ("waitAfterBackgroundTimeout", []),
         ("exitAfterTimeout", [204]),
         ("exitAfterRefusal", []),

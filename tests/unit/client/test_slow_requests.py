@@ -14,7 +14,8 @@ from nobleflow.client import AsyncClient
 from nobleflow.client import openai as transport
 from nobleflow.client.failover import RESPONSE_TIMEOUT_SECONDS, Failover, RouterPool
 from nobleflow.protocol.errors import RequestError
-from tests.support.javascript import run_script
+from tests.support.integration.commands import run_program
+from tests.support.javascript import SCRIPT_DIRECTORY, run_script
 from tests.support.transport_calls import LANGUAGES, Call, run_calls
 from tests.support.unit.clients import (
     NO_RESPONSE,
@@ -90,6 +91,25 @@ async def test_whole_answer_ends_at_its_retry_timeout_only_if_its_own_router_has
     results = await asyncio.gather(*itertools.starmap(run_call, cases))
 
     assert results == [("APIConnectionError", 1)] * 2 + [("a", 2)] * 2
+
+
+async def test_javascript_call_continues_while_its_probe_waits_for_a_pooled_connection():
+    async def answer_slowly(request):
+        await asyncio.sleep(2 * transport.WHOLE_ANSWER_HEDGE_SECONDS + RESPONSE_TIMEOUT_SECONDS + 2)
+        return web.json_response({})
+
+    async with RawTestServer(answer_slowly) as server:
+        script = f"""
+            import {{ createFetch }} from "nobleflow/fetch";
+            import {{ Agent }} from "undici";
+            const [url, dispatcher] = ["{server.make_url("")}", new Agent({{ connections: 1 }})];
+            const fetch = createFetch({{ routerUrls: url, retryTimeoutMs: 0 }});
+            const result = await fetch(`${{url}}/v1/chat/completions`, {{ method: "POST", body: "{{}}", dispatcher }});
+            console.log(result.status);
+            process.exit();"""
+        result = await run_program("node", "--input-type=module", stdin=script, cwd=SCRIPT_DIRECTORY)
+
+    assert result.stdout == "200\n"
 
 
 async def test_download_that_advances_may_take_longer_than_the_response_timeout():
