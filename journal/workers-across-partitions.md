@@ -52,7 +52,7 @@ The benchmark `router-stalls` was not run again.
 
 ## Costs
 - While a router is down and not retired, each process has one free worker of each kind dial it: twice a second for 10 s, and then every 2 s. Its CPU time was not measured.
-- The side without the ledger keeps one idle worker in each process. A further handoff there waits for an inquiry.
+- The side without the ledger keeps [three idle workers for each stream](bugs/inquiries-2-minority-loses-its-idle-workers.md) in each process. A further handoff there waits for an inquiry.
 - A worker with readers on both sides loses the other side's streams after about 1 s instead of 3 s, so a shorter partition now costs it that pay.
 - Inquiries need cluster version 3 and a worker of 0.7.0. For other workers the earlier rule remains: routers that reach neither the ledger nor most routers, and have no stream, send them away.
   It now includes exactly half of the routers.

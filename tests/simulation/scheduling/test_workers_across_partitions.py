@@ -218,7 +218,7 @@ def test_handoff_gets_the_free_slot_of_a_busy_worker_behind_a_cut_link(is_one_wa
 
 
 @pytest.mark.usefixtures("disable_rebalancing")
-def test_idle_workers_go_to_the_ledger_except_one_for_the_open_streams():
+def test_idle_workers_go_to_the_ledger_except_three_for_each_open_stream():
     cluster = SimulatedCluster(router_count=5).start()
     cluster.add_worker(router=cluster.routers[0], slot_count=1, decode_tokens_per_second=10)
     client = start_stream(cluster, 900)
@@ -231,7 +231,7 @@ def test_idle_workers_go_to_the_ledger_except_one_for_the_open_streams():
         disconnect_ledger(router)
     cluster.advance_time(10)
 
-    assert (count_workers(minority), count_workers(majority)) == (2, 39)
+    assert (count_workers(minority), count_workers(majority)) == (4, 37)
 
 
 @pytest.mark.usefixtures("disable_rebalancing")

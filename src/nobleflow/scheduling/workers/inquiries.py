@@ -31,6 +31,8 @@ _MIN_CONNECTION_SECONDS = 2.0
 """By then every search on this side has had time to find a worker that has just arrived."""
 _MAX_INQUIRIES_PER_ROUND = 16
 """Each costs its target a handshake."""
+_SPARE_WORKERS_PER_STREAM = 3
+"""They stay for the handoffs of a side without the ledger, because a worker behind a load balancer cannot return."""
 
 
 class WorkerOffer(Struct, array_like=True, gc=False):
@@ -108,8 +110,8 @@ class InquirySender:
         if (target := self._last_target) is None:
             return
         for group in self._group_available_workers(sessions, now):
-            # New streams must not take the last idle worker from the handoffs of this side's open streams.
-            surplus_count = len(group) - bool(self._directory.count_used_slots(group[0].pool.key))
+            spare_count = _SPARE_WORKERS_PER_STREAM * self._directory.count_used_slots(group[0].pool.key)
+            surplus_count = len(group) - spare_count
             count = min(len(group), 1 + 2 * moved_count, _MAX_INQUIRIES_PER_ROUND)
             for index, session in enumerate(self._random.sample(group, count)):
                 receipts, pool_keys = self._list_cut_off_receipts(session), list_free_pool_keys(session)
