@@ -17,3 +17,5 @@ change of the authority. The name alone is not enough, because the guide's comma
 **Test.** `test_ledger_service_refuses_a_renewal_of_an_unknown_authority` and `test_node_without_a_ca_file_accepts_only_the_issuer_of_the_certificate_in_use`, which failed before the second fix.
 
 **Cost.** Without the variable, a change of the private authority or of its intermediate needs a restart. The log says so at once, and the old certificate stays in use.
+
+The test of a change of the authority had run its ledger without the variable, and so relied on this bug. It now sets it, as the shipped unit and the runbook do.

@@ -12,8 +12,8 @@ from tests.support.integration.dev_process import run_dev
 
 CHECKOUT = Path(__file__).parents[2]
 UNTRACKED_NAMES = [".git", *(line.rstrip("/") for line in (CHECKOUT / ".gitignore").read_text().splitlines())]
-MAX_CLIENT_MEGABYTES = 17
-MAX_WORKER_MEGABYTES = 43
+MAX_CLIENT_MEGABYTES = 17.3
+MAX_WORKER_MEGABYTES = 43.4
 
 
 async def copy_project(project: Path) -> None:

@@ -75,9 +75,20 @@ async def test_leaked_secret_renews_nothing_and_only_a_replaced_file_stays(start
     await run_json_command(cluster, "status", expected_code=4)
 
 
+async def set_ledger_ca_file(cluster) -> None:
+    """Restart the ledger with the variable that the shipped unit sets."""
+    [ledger] = cluster.ledger_nodes
+    unit = (Path(__file__).parents[2] / "deploy/nobleflow-ledger.service").read_text()
+    [variable] = re.findall(r"^Environment=(\w+)=/etc/nobleflow/ca.pem$", unit, re.MULTILINE)
+    ledger.command = ["env", f"{variable}={get_path_option(cluster.routers[0], '--tls-ca-file')}", *ledger.command]
+    await cluster.restart(ledger)
+    await cluster.wait_until_ready()
+
+
 async def test_certificates_of_a_new_authority_need_no_restart(start_probe: ProbeFactory, tmp_path: Path) -> None:
     probe = await start_probe(tls=True, worker_count=1)
     cluster = probe.cluster
+    await set_ledger_ca_file(cluster)
     stream = await probe.start_stream(ENDLESS)
     authority = CertificateAuthority(tmp_path / "new")
     with get_path_option(cluster.routers[0], "--tls-ca-file").open("a") as ca_file:
@@ -120,10 +131,7 @@ async def test_ledger_service_refuses_a_renewal_of_an_unknown_authority(
 ) -> None:
     cluster = (await start_probe(tls=True, worker_count=1)).cluster
     [ledger] = cluster.ledger_nodes
-    unit = (Path(__file__).parents[2] / "deploy/nobleflow-ledger.service").read_text()
-    [variable] = re.findall(r"^Environment=(\w+)=/etc/nobleflow/ca.pem$", unit, re.MULTILINE)
-    ledger.command = ["env", f"{variable}={get_path_option(cluster.routers[0], '--tls-ca-file')}", *ledger.command]
-    await cluster.restart(ledger)
+    await set_ledger_ca_file(cluster)
     await cluster.wait_until_ready()
     cert_file = get_path_option(ledger, "--tls-cert-file")
     expiry_time = read_expiry_time(cert_file)

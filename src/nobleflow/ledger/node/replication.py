@@ -322,7 +322,9 @@ class Replication:
         self._has_cloned = True
         await self._load_database()
         # The primary may have no other standby, so its commits must not wait for this.
-        self._removal = asyncio.create_task(asyncio.to_thread(shutil.rmtree, staging_directory, ignore_errors=True))
+        self._removal = asyncio.create_task(
+            asyncio.to_thread(lambda: shutil.rmtree(staging_directory, ignore_errors=True))
+        )
 
     async def _cancel_clone(self) -> None:
         if isinstance(self._role, CloneRole):
