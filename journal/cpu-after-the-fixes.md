@@ -43,3 +43,20 @@ By library, the interpreter has 44%, the kernel 22, OpenSSL 15, compiled loops 6
 | [Session tickets](returning-connections.md#tried-and-rejected) | They cost more than they save. |
 
 **A failed method:** both releases as whole clusters at once, with two routers on each core. Both refused most requests, and their load generators were seconds late.
+
+## Whole clusters
+34412c7b, with the ledger's arbitration, the inquiries, the shared limits and the fixes for backlogs, ran alternately with d54c403b on an otherwise idle machine of 32 cores. [The manual](../docs/performance.md#cpu-and-latency) has the command and the table.
+All six runs were valid. CPU per token was 1.01, 1.04 and 1.00 of 0.6.0's. Other tenants delayed the third run of 0.7.0, which had 2.58 false handoffs per 1,000 streams against 1.66; the other two had 1.70 and 2.09 against 1.74 and 2.12.
+These changes were not timed one by one, and the workload has no partition, deletion or overload.
+
+This earlier series, with seeds 8301 to 8303, preceded those fixes. The host [delayed each run of 0.6.0 more](takeover-latency.md#results), which may explain its gain in CPU time.
+
+| | 0.7.0 | 0.6.0 |
+|---|---|---|
+| **Server µs per token** | **19.8, 20.8, 20.3** | 21.3, 20.7, 22.4 |
+| Added latency p99, ms | 120, 123, 121 | 148, 125, 125 |
+| First token p50; p99, s | 1.22, 1.21, 1.24; 2.75, 2.94, 3.01 | 1.23, 1.21, 1.25; 2.91, 2.92, 2.99 |
+| Storm stall p50; p99, s | 0.36, 0.34, 0.33; 0.76, 1.16, 0.91 | 0.45, 0.35, 0.35; 0.83, 0.96, 0.81 |
+| The killed router's streams, stall p50; p99, s | 0.55, 0.58, 0.43; 0.81, 0.91, 0.71 | 0.67, 0.68, 0.61; 0.87, 0.97, 0.83 |
+| Unaffected stall p99, s | 0.26, 0.34, 0.26 | 0.64, 0.28, 0.27 |
+| Mean stream duration, s | 16.8, 17.0, 17.1 | 16.9, 16.9, 17.1 |
