@@ -15,25 +15,17 @@ from tests.simulation.cluster.attrition import drain_router
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.simulation.cluster.partitions import disconnect_ledger
 from tests.support.simulation.router_scenarios import partition_between_streams
-from tests.support.simulation.worker_scenarios import create_cluster_with_one_old_router, start_stream
+from tests.support.simulation.worker_scenarios import (
+    create_cluster_with_one_old_router,
+    list_member_routers,
+    split_cluster,
+    start_stream,
+)
 
 
 @pytest.fixture
 def disable_rebalancing(monkeypatch):
     monkeypatch.setattr("nobleflow.router.core.router_core.REBALANCE_INTERVAL_SECONDS", float("inf"))
-
-
-def list_member_routers(cluster, client):
-    member_ids = cluster.routers[0].processes[0].core.stream_service.find_members(client.receipt)
-    return [cluster.network.processes[member_id].router for member_id in member_ids]
-
-
-def split_cluster(cluster, side):
-    """Return the other side."""
-    others = [router for router in cluster.routers if router not in side]
-    for router in side:
-        cluster.isolate_router(router, others)
-    return others
 
 
 def count_workers(routers):

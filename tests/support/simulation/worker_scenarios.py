@@ -195,3 +195,16 @@ def restart_routers_in_turn(cluster):
         router.start()
         cluster.run_until(cluster.is_ready)
         cluster.advance_time(2)
+
+
+def list_member_routers(cluster, client):
+    member_ids = cluster.routers[0].processes[0].core.stream_service.find_members(client.receipt)
+    return [cluster.network.processes[member_id].router for member_id in member_ids]
+
+
+def split_cluster(cluster, side):
+    """Return the other side."""
+    others = [router for router in cluster.routers if router not in side]
+    for router in side:
+        cluster.isolate_router(router, others)
+    return others
