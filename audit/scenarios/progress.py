@@ -254,25 +254,34 @@ async def check_graceful_restart_without_quorum(testbed: ClusterTestbed) -> None
 
 
 async def check_removed_router_joins_no_segment(testbed: ClusterTestbed) -> None:
-    """While one of three routers restarts, it must be the third member of new segments, and not a removed one."""
+    """While one of three routers restarts, no removed one joins a new segment, and it becomes the third member."""
     api_key = await testbed.start_service(5)
     for node in testbed.routers[3:]:
         await testbed.cluster.run_admin_command("drain", node.node_id, "--force")
+    remaining_ids = {node.node_id for node in testbed.routers[:3]}
+
+    async def list_member_ids(receipt: str) -> set[str]:
+        return {member.node_id for member in await testbed.list_members(receipt)}
+
     for node in testbed.routers[:3]:
         await node.kill()
         testbed.exclude_routers(node, *testbed.routers[3:])
         await asyncio.sleep(2)
-        body = build_body(900, model=MAIN_MODEL)
+        body, receipts = build_body(900, model=MAIN_MODEL), []
         for url in testbed.api.router_urls:
             reading = await testbed.read_new_stream(api_key, body, router_url=url, close_after_tokens=1)
-            member_ids = [member.node_id for member in await testbed.list_members(reading.receipt)]
-            testbed.expect(f"{node.node_id} is a member", node.node_id in member_ids, member_ids=member_ids)
+            receipts.append(reading.receipt)
+            member_ids = await list_member_ids(reading.receipt)
+            testbed.expect("no removed router is a member", member_ids <= remaining_ids, member_ids=sorted(member_ids))
         await node.start()
         await testbed.cluster.wait_for_recovery([node], 30)
         # `/readyz` can pass before the router has heard of the segments that opened without it.
         async with asyncio.timeout(30):
             while await testbed.cluster.find_segment_problems():
                 await asyncio.sleep(0.1)
+        for receipt in receipts:
+            member_ids = await list_member_ids(receipt)
+            testbed.expect(f"{node.node_id} is a member", member_ids == remaining_ids, member_ids=sorted(member_ids))
 
 
 async def check_only_copy_is_briefly_unreadable(testbed: ClusterTestbed) -> None:

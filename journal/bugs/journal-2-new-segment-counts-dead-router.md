@@ -51,3 +51,5 @@ No new segment counts on a router that is known to be down, so a `repairing_segm
 Each segment that opens during a rolling restart of three routers costs two records in the ledger, and a change of members.
 
 A follower now also tells its leader at once that it serves again, so the count no longer lags behind `/readyz` by a heartbeat.
+
+The audit's scenario `progress.removed_router_joins_no_segment` had required the stopped router to be a member while it is down. It now requires that no removed router is one, and that the stopped router is one once the cluster reports no problem.
