@@ -178,6 +178,7 @@ Those with `Status: open` are the [known issues](../docs/known-issues.md), and t
 | [Maintainer review](maintainer-review.md) | The manual followed by a newcomer, and the code's structure |
 | [Package layout](package-layout.md) | Dividing four flat packages by job, and what the static checks missed |
 | [Review of replaced tests](test-review-0.5.0.md) | Which tests the withdrawn promises of 0.5.0 changed, which were weaker, and what was restored |
+| [Review of loosened tests](test-review-0.7.0.md) | Which loosened tests and checkers 0.7.0 restored, with the evidence, and which stay loose |
 | [Old formats](old-formats.md) | Where the data of earlier releases is converted, and why it is not rewritten |
 | [The time of the test suite](ci-time.md) | More processes, orders that gained nothing, and two causes of rare failures |
 | [Stalls in a split](split-stalls.md) | Why workers with streams on both sides set the p99, and two remedies that failed |

@@ -108,6 +108,13 @@ async def verify_partial_reservation(probe: Probe, case: Document) -> None:
     assert (response.status, response.document["error"]["code"]) == (402, "budget_exceeded")
 
 
+async def has_all_copies(probe: Probe) -> bool:
+    totals = (await probe.get_document("/admin/status", token=probe.cluster.admin_token))["totals"]
+    return not (
+        totals["unavailable_segment_count"] or totals["repairing_segment_count"] or totals["missing_copy_count"]
+    )
+
+
 async def finalize_upgrade(probe: Probe, stored_version: int) -> None:
     """A router refuses that until all others have answered it, which may take a moment after their restart."""
     token = probe.cluster.admin_token
@@ -175,6 +182,7 @@ async def test_data_of_an_earlier_release_opens_whole(
             await cluster.restart(router, disk=disk)
         await cluster.wait_until_ready(cluster.routers)
         await probe.verify_streams(*streams)
+        await wait_until(lambda: has_all_copies(probe), TIMEOUT_SECONDS, interval_seconds=0.5)
 
         # From version 1, finalizing moves the wallets from the ledger's tables to its log.
         await finalize_upgrade(probe, stored_version=2 if release == "0.6.0" else 1)

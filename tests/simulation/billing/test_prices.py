@@ -77,6 +77,17 @@ def test_lone_answer_can_spend_the_whole_balance_without_a_stall(is_streaming):
     assert not is_streaming or client.get_longest_stall() < 0.15
 
 
+def test_extension_is_requested_so_early_that_a_slow_ledger_causes_no_stall(monkeypatch):
+    monkeypatch.setattr(LedgerLink, "_draw_delay", lambda self: 0.15)
+    cluster = start_cluster(1001, PRICE)
+
+    client = open_stream(cluster, api="chat", answer_length=200)
+    wait_for_settlements(cluster, client)
+
+    assert any(offsets and offsets.start < 200 for _, offsets in cluster.ledger.extensions[client.receipt])
+    assert client.end.reason == "stop" and client.get_longest_stall() < 0.15
+
+
 def test_openai_answer_waits_for_the_credits_of_a_closed_request():
     cluster = start_cluster(500)
     closed = open_stream(cluster, api="chat", max_tokens=495)
