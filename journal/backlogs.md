@@ -22,7 +22,7 @@ Passes took 0.2 to 0.7 s, so a round trip between the survivors took longer than
 ## Decision
 | Change | Rule |
 |---|---|
-| **The backlog** | Each frame carries its sender's recent timer lag. The sum of both ends' lags, up to 0.5 s, postpones every repetition. Twice that is added to a lease, a search, and the time after which a stream counts as idle. A resume then asks the ledger about a deletion, which needs no commit. Below a lag of 0.1 s nothing changes. |
+| **The backlog** | Each frame carries its sender's recent timer lag. The sum of both ends' lags, up to 0.5 s, postpones every repetition. Twice that is added to a lease, a search, and the time after which a stream counts as idle. A resume then asks the ledger about a deletion, which needs no commit. Below a lag of 0.1 s nothing changes. Later fixes limited it to [the members that a query asked](bugs/backlogs-1-query-retries-wait-for-any-lag.md), and to [peers that still send](bugs/backlogs-2-stalls-delay-unavailable.md). |
 | The election first | For up to a second after a failure, batches last 1 ms while a segment has no leader. The queues still get all idle time. |
 | A leader's own vote request | It is no evidence of a cut link. |
 | One `epoll_wait` | It lists the closed clients, and only their streams are checked. |

@@ -14,7 +14,12 @@ from math import ceil, inf
 
 from nobleflow.cluster.shared_outage import SharedOutageDetector
 from nobleflow.protocol.identifiers import MAX_PROCESSES_PER_ROUTER, ProcessId, count_routers, is_same_router
-from nobleflow.protocol.timeouts import DELAY_MEMORY_SECONDS, MAX_BACKLOG_SECONDS, NORMAL_STALL_SECONDS
+from nobleflow.protocol.timeouts import (
+    DELAY_MEMORY_SECONDS,
+    LEASE_TIMEOUT_SECONDS,
+    MAX_BACKLOG_SECONDS,
+    NORMAL_STALL_SECONDS,
+)
 
 NORMAL_DELAY_SECONDS = 0.1
 """A busy peer stays below it, and one retransmission by TCP exceeds it."""
@@ -81,6 +86,8 @@ class CongestionMonitor:
         self._peer_factors: dict[ProcessId, float] = {}
         """Those above 1, from each peer's own late frames."""
         self._reviewed_at = self._timer_late_at = self._shared_late_at = self._timer_excused_until = -inf
+        self._checked_at = self._read_at = -inf
+        """The last two calls of `check_timeouts`. Each link has been read between them."""
         self._timer_score, self._is_timer_late = 0.0, False
         self._is_outage_shared = False
         self._late_review_count = 0
@@ -111,6 +118,20 @@ class CongestionMonitor:
             return self.lag_seconds
         peer_seconds = max((self._peer_lags.get(key, 0.0) for key in process_ids if key is not None), default=0.0)
         return min(self.lag_seconds + peer_seconds, MAX_BACKLOG_SECONDS)
+
+    def are_most_silent(self, process_ids: Collection[ProcessId | None]) -> bool:
+        """Return whether most of `process_ids` have sent no frame for longer than a backlog can explain."""
+        silent_count = sum(
+            self._read_at - self._links[key].received_at > LEASE_TIMEOUT_SECONDS + self.get_backlog_seconds([key])
+            for key in process_ids
+            if key is not None and key in self._links
+        )
+        return 2 * silent_count > len(process_ids)
+
+    def compute_extra_wait(self, process_ids: Collection[ProcessId | None]) -> float:
+        """Return the backlog of `process_ids` in seconds, or 0 if most of them are silent."""
+        backlog_seconds = self.get_backlog_seconds(process_ids)
+        return 0.0 if backlog_seconds and self.are_most_silent(process_ids) else backlog_seconds
 
     def get_late_score(self, process_id: ProcessId) -> float:
         link = self._links.get(process_id)
@@ -212,6 +233,7 @@ class CongestionMonitor:
             self.timeout_factor, self.delayed_at = MAX_TIMEOUT_FACTOR, now
 
     def check_timeouts(self, now: float) -> None:
+        self._read_at, self._checked_at = self._checked_at, now
         if now < self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
             return
         self._check_outage(now)

@@ -26,7 +26,7 @@ def has_lease_expired(outbox: Outbox, peer_id: ProcessId | None, silent_seconds:
     if silent_seconds <= LEASE_TIMEOUT_SECONDS:
         return False
     timeout_seconds = LEASE_TIMEOUT_SECONDS * outbox.get_timeout_factor([peer_id])
-    return silent_seconds > max(timeout_seconds, LEASE_TIMEOUT_SECONDS + 2 * outbox.get_backlog_seconds([peer_id]))
+    return silent_seconds > max(timeout_seconds, LEASE_TIMEOUT_SECONDS + 2 * outbox.compute_extra_wait([peer_id]))
 
 
 class SourceLease:
@@ -94,7 +94,7 @@ class SourceLease:
         if now < self.next_send_at:
             return False
         receiver_ids = self._asked_ids if self.source_id is None else (self.source_id,)
-        return not receiver_ids or now >= self.next_send_at + outbox.get_backlog_seconds(receiver_ids)
+        return not receiver_ids or now >= self.next_send_at + outbox.compute_extra_wait(receiver_ids)
 
     def send_renewal(self, outbox: Outbox, message: Struct, now: float) -> None:
         if self.source_id is not None:

@@ -32,6 +32,7 @@ class Outbox:
         self._congestion = congestion
         self.get_timeout_factor = congestion.get_timeout_factor
         self.get_backlog_seconds = congestion.get_backlog_seconds
+        self.compute_extra_wait = congestion.compute_extra_wait
         self.record_arrival = congestion.record_arrival
         self.has_recent_timer_lag = congestion.has_recent_timer_lag
         self._batches: dict[ProcessId, list[Struct]] = {}
@@ -85,8 +86,12 @@ class Outbox:
             return self.timeout_factor
         return self.get_timeout_factor(self.find_segment_members(segment_id))
 
-    def compute_search_timeout(self, timeout_factor: float) -> float:
-        return max(SEARCH_TIMEOUT_SECONDS * timeout_factor, SEARCH_TIMEOUT_SECONDS + 2 * self.max_backlog_seconds)
+    def compute_search_timeout(self, timeout_factor: float, segment_id: SegmentId | None = None) -> float:
+        """A backlog does not extend a search for `segment_id` while most of its members are silent."""
+        backlog_seconds = self.max_backlog_seconds
+        if backlog_seconds and segment_id and self._congestion.are_most_silent(self.find_segment_members(segment_id)):
+            backlog_seconds = 0.0
+        return max(SEARCH_TIMEOUT_SECONDS * timeout_factor, SEARCH_TIMEOUT_SECONDS + 2 * backlog_seconds)
 
     def send_to_members(self, receipt: str, message: Struct) -> None:
         for process_id in self.find_members(receipt):

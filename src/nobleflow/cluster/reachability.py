@@ -61,6 +61,15 @@ class Reachability:
         silent_ids = self._probe_members(process_ids)
         return [key for key in process_ids if key not in silent_ids and not is_same_router(key, self._outbox.local_id)]
 
+    def list_healthy_ids(self, process_ids: Sequence[ProcessId]) -> list[ProcessId]:
+        """Return those of `process_ids` that are not known to be dead, failing or silent. It starts no probe."""
+        return [
+            key
+            for key in process_ids
+            if ((peer := self._membership.get_peer(key)) is None or peer.is_alive)
+            and not (key in self._failing_ids or self._is_unreachable(key, is_suspect=False))
+        ]
+
     def list_serving_routers(self, receipt: str) -> list[ProcessInfo]:
         """Return processes of other routers that are on the same side of any partition as the stream's quorum.
 

@@ -46,7 +46,10 @@ RENEWAL_INTERVAL_SECONDS = 0.2
 BUSY_SOURCE_DELAY_SECONDS = 0.2
 """How much later a request is repeated to a leader that is busy with a takeover."""
 MAX_BACKLOG_SECONDS = 0.5
-"""How much later it is repeated while event loops are late. A lease or a search then lasts longer by twice that."""
+"""How much later it is repeated while event loops are late.
+
+A lease or a search then lasts longer by twice that, but only while frames still come from the peers that it waits for.
+"""
 MAX_UNCHECKED_TAKEOVER_SECONDS = 0.6
 """How long a new leader may leave out the periodic checks of the streams that it took over."""
 LEASE_TIMEOUT_SECONDS = 0.7
@@ -83,8 +86,11 @@ assert RENEWAL_INTERVAL_SECONDS + BUSY_SOURCE_DELAY_SECONDS + 2 * MAX_BACKLOG_SE
     "a leader would remove a reader whose renewal waits for late event loops"
 )
 assert MAX_UNCHECKED_TAKEOVER_SECONDS < LEASE_TIMEOUT_SECONDS, "a lease could expire before a new leader checks it"
-assert LEASE_TIMEOUT_SECONDS < READER_LEASE_SECONDS, "a leader would remove a reader before that repeats its request"
-assert LEASE_TIMEOUT_SECONDS + SEARCH_TIMEOUT_SECONDS < REATTACHMENT_SECONDS, (
+# These two hold for silent peers. A reader that still gets their frames repeats its request, and may wait longer.
+assert LEASE_TIMEOUT_SECONDS + MAX_BACKLOG_SECONDS < READER_LEASE_SECONDS, (
+    "a leader would remove a reader before that repeats its request"
+)
+assert LEASE_TIMEOUT_SECONDS + MAX_BACKLOG_SECONDS + SEARCH_TIMEOUT_SECONDS < REATTACHMENT_SECONDS, (
     "a new leader would cancel the stream of a caller that is still searching for it"
 )
 assert SEARCH_TIMEOUT_SECONDS < LEDGER_WAIT_SECONDS < START_TIMEOUT_SECONDS, "a reader would time out before its query"

@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from nobleflow.protocol.identifiers import get_segment_members, parse_receipt
+from nobleflow.protocol.timeouts import LEASE_TIMEOUT_SECONDS, MAX_BACKLOG_SECONDS, MAX_TICK_SECONDS
 from tests.simulation.cluster.clients import Client
 from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.router_scenarios import partition_between_streams
@@ -217,3 +218,41 @@ def test_minority_without_the_ledger_keeps_its_idle_workers_while_it_has_an_open
     cluster.run_until(lambda: client.end, timeout_seconds=60)
 
     assert client.end == ("length", 800)
+
+
+def start_short_stalls(cluster, router):
+    """Pause `router` for 0.45 s in every 1.25 s."""
+    for stall_index in range(8):
+        cluster.events.schedule(1.25 * stall_index, router.pause)
+        cluster.events.schedule(1.25 * stall_index + 0.45, router.resume)
+
+
+def test_own_stalls_do_not_extend_the_search_of_an_isolated_router():
+    cluster = SimulatedCluster(router_count=4).start(1)
+    client = cluster.open_stream(api="chat", router=cluster.routers[0], answer_length=400, max_tokens=400)
+    cluster.run_until(lambda: client.token_times)
+    router = cluster.routers[0]
+    start_short_stalls(cluster, router)
+    cluster.advance_time(1.9)
+    response, started_at = client.response, cluster.events.now
+
+    cluster.isolate_router(router)
+    cluster.run_until(lambda: response.error, step_seconds=0.01)
+
+    assert cluster.events.now - started_at < 2.8
+
+
+def test_own_stalls_extend_a_lease_with_a_silent_leader_by_one_backlog():
+    cluster, client, followers = start_stream()
+    client.disconnect()
+    client.connect(followers[0])
+    cluster.advance_time(0.5)
+    start_short_stalls(cluster, followers[0])
+    cluster.advance_time(1.75)
+    [reader] = followers[0].processes[0].core._reader_registry.readers.values()
+    started_at = cluster.events.now
+
+    cluster.isolate_router(followers[0])
+    cluster.run_until(lambda: reader.is_closed or reader.lease.source_id is None, step_seconds=0.01)
+
+    assert cluster.events.now - started_at < LEASE_TIMEOUT_SECONDS + MAX_BACKLOG_SECONDS + MAX_TICK_SECONDS

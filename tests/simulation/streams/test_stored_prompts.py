@@ -9,7 +9,9 @@ from tests.simulation.cluster.cluster import SimulatedCluster
 from tests.support.simulation.worker_scenarios import settle_stream
 
 
-def fetch_prompt(monkeypatch, query_count, duration_seconds, *, has_dead_member=False, prompt_length=20):
+def fetch_prompt(
+    monkeypatch, query_count, duration_seconds, *, has_dead_member=False, prompt_length=20, router_count=4, prepare=None
+):
     """Return the outcomes of concurrent queries, and the copies of the prompt that members sent for them."""
     send, prompt_copies, summaries = Outbox.send, [], []
 
@@ -19,7 +21,7 @@ def fetch_prompt(monkeypatch, query_count, duration_seconds, *, has_dead_member=
         send(outbox, receiver_id, message)
 
     monkeypatch.setattr(Outbox, "send", send_message)
-    cluster = SimulatedCluster(router_count=4).start(1)
+    cluster = SimulatedCluster(router_count=router_count).start(1)
     client = cluster.open_stream(answer_length=5, api="responses", prompt_length=prompt_length)
     settle_stream(cluster, client)
     cluster.advance_time(1)
@@ -27,6 +29,8 @@ def fetch_prompt(monkeypatch, query_count, duration_seconds, *, has_dead_member=
     outsider = next(process for process in cluster.list_processes() if process.info.process_id not in member_ids)
     if has_dead_member:
         cluster.network.processes[member_ids[1]].router.kill()
+    if prepare:
+        prepare(cluster, member_ids, outsider)
 
     for _ in range(query_count):
         outsider.core.stream_service.query_stream(
@@ -54,3 +58,24 @@ def test_long_prompts_take_a_limited_share_of_each_link(monkeypatch):
 
     assert len(summaries) == 32
     assert 3 * 2 <= len(prompt_copies) <= 3 * 4
+
+
+def test_query_skips_a_member_that_is_known_to_be_dead(monkeypatch):
+    summaries, _ = fetch_prompt(
+        monkeypatch, 3, 0.12, has_dead_member=True, prepare=lambda cluster, *_: cluster.advance_time(0.5)
+    )
+
+    assert [bool(summary.generation_request) for summary in summaries] == [True] * 3
+
+
+def test_lag_of_an_unrelated_router_does_not_postpone_a_retry(monkeypatch):
+    def stall_unrelated_router(cluster, member_ids, outsider):
+        [process_id] = cluster.network.processes.keys() - {outsider.info.process_id, *member_ids}
+        cluster.network.processes[process_id].router.pause()
+        cluster.advance_time(0.02)
+        outsider.core._congestion.record_peer_lag(process_id, 0.45)
+        cluster.network.processes[member_ids[1]].router.pause()
+
+    summaries, _ = fetch_prompt(monkeypatch, 3, 0.4, router_count=5, prepare=stall_unrelated_router)
+
+    assert [bool(summary.generation_request) for summary in summaries] == [True] * 3

@@ -5,7 +5,7 @@ it. So either the ledger, or a leader that has confirmed its leadership and stil
 See journal/deletion-lookups.md.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -38,6 +38,8 @@ class _PendingQuery:
     checks_deletion: bool
     awaits_lookup: bool = False
     attempt_count: int = 0
+    asked_ids: Sequence[ProcessId] = ()
+    """The receivers of the last attempt. Only their backlog and this process's postpone the next one."""
     answer: tuple[StreamSummary, ProcessId] | None = None
     """From a copy of the ended stream. It waits for the lookup, or for the leader's answer to an internal query."""
 
@@ -85,6 +87,7 @@ class QueryTable:
         if is_busy or self._outbox.expects_slow_commits or self._outbox.get_backlog_seconds([leader_id]):
             self._start_lookup(query)
         else:
+            query.asked_ids = (leader_id,)
             self._outbox.send(leader_id, message)
             self._outbox.request_proposal()  # The stream may be stalled, so this does not wait for the tick.
 
@@ -108,16 +111,19 @@ class QueryTable:
 
     def check_timeouts(self, now: float) -> None:
         search_seconds = min(self._outbox.compute_search_timeout(self._outbox.max_timeout_factor), _MAX_QUERY_SECONDS)
-        retry_time = now - 2 * self._outbox.max_backlog_seconds  # An answer also waits for a commit.
         if self._outbox.expects_slow_commits:  # A leader confirms its leadership by a commit.
             search_seconds = _MAX_QUERY_SECONDS
         for query in list(self._queries.values()):
             needs_ledger = query.awaits_lookup or query.message.deletes
             if now > query.started_at + (max(search_seconds, LEDGER_WAIT_SECONDS) if needs_ledger else search_seconds):
                 self.finish_query(query.message.request_id, *self._get_outcome_at_timeout(query))
-            elif retry_time >= query.retry_at and not (query.answer and _has_settlement(query.answer[0])):
+            elif self._is_retry_due(query, now) and not (query.answer and _has_settlement(query.answer[0])):
                 self._context.reachability.watch_members(query.message.receipt)
                 self._ask_members(query, now)
+
+    def _is_retry_due(self, query: _PendingQuery, now: float) -> bool:
+        """The backlog counts twice, because an answer also waits for a commit."""
+        return now >= query.retry_at and now >= query.retry_at + 2 * self._outbox.get_backlog_seconds(query.asked_ids)
 
     def _add_query(
         self,
@@ -156,13 +162,17 @@ class QueryTable:
     def _ask_members(self, query: _PendingQuery, now: float) -> None:
         message = query.message
         query.retry_at = now + _RETRY_SECONDS * self._outbox.timeout_factor
+        member_ids = self._outbox.find_members(message.receipt)
         if message.includes_prompt and message.wallet_id is not None:
-            # Each member would send the whole prompt, so they are asked in turn.
-            member_ids = self._outbox.find_members(message.receipt)
+            # Each member would send the whole prompt, so they are asked in turn. The first round omits failing ones.
             query.attempt_count += 1
-            self._outbox.send(member_ids[(message.request_id + query.attempt_count) % len(member_ids)], message)
-        else:
-            self._outbox.send_to_members(message.receipt, message)
+            healthy_ids = self._context.reachability.list_healthy_ids(member_ids)
+            if query.attempt_count <= len(healthy_ids):
+                member_ids = healthy_ids
+            member_ids = (member_ids[(message.request_id + query.attempt_count) % len(member_ids)],)
+        query.asked_ids = member_ids
+        for member_id in member_ids:
+            self._outbox.send(member_id, message)
 
 
 def _has_settlement(summary: StreamSummary) -> bool:

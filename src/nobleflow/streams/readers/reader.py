@@ -399,8 +399,8 @@ class Reader:
 
     def renew_lease(self, now: float) -> None:
         assert self.lease is not None
-        outbox = self._context.outbox
-        timeout_seconds = outbox.compute_search_timeout(outbox.get_member_timeout_factor(self.lease.segment_id))
+        outbox, segment_id = self._context.outbox, self.lease.segment_id
+        timeout_seconds = outbox.compute_search_timeout(outbox.get_member_timeout_factor(segment_id), segment_id)
         if self.lease.get_search_seconds(now) > timeout_seconds or (self._is_cut_off() and self.is_started):
             self._send_to_other_router()
         elif not self._context.leases.skip_renewal(self.lease, now):
