@@ -306,3 +306,25 @@ def test_voter_with_a_new_disk_does_not_recover_from_a_superseded_boot(is_succes
     cluster.partition([a, second_boot])
     cluster.advance_time(3)
     cluster.assert_progress(a, second_boot)
+
+
+def test_voter_with_a_new_disk_does_not_recover_from_a_superseded_leader_that_holds_its_resignation():
+    cluster = ArbitrationCluster(2)
+    leader, follower, *_ = cluster.nodes
+    assert cluster.get_replica(leader).leadership is not None
+    follower.journal.resign()
+    cluster.advance_time(0.2)
+    assert cluster.get_replica(leader).leadership.holds_resignation()
+    leader.is_paused = True
+    cluster.isolate(leader)
+    follower.restart()
+    second_boot = cluster.start_second_boot(leader, MemoryDisk())
+    cluster.advance_time(3)
+    cluster.assert_progress(follower, second_boot)
+
+    follower.restart(MemoryDisk())
+    cluster.partition([leader, follower])
+    leader.is_paused = False
+    cluster.advance_time(5)
+
+    assert cluster.get_replica(follower).is_recovering()

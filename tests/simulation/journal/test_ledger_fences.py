@@ -258,10 +258,10 @@ def restart_member_without_ledger(member_count, restarted_index, has_empty_disk,
     return cluster, client, restarted
 
 
-@pytest.mark.parametrize("has_empty_disk", [False, True])
 @pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
 @pytest.mark.parametrize(
-    ("member_count", "cluster_version", "is_graceful"), [(2, 2, False), (2, 3, True), (3, 3, False)]
+    ("member_count", "cluster_version", "is_graceful", "has_empty_disk"),
+    [(2, 2, False, False), (2, 2, False, True), (2, 3, True, False), (3, 3, False, False), (3, 3, False, True)],
 )
 def test_restart_of_one_member_needs_no_ledger(
     member_count, cluster_version, is_graceful, restarted_index, has_empty_disk
@@ -274,10 +274,12 @@ def test_restart_of_one_member_needs_no_ledger(
     assert_resumption(cluster, client, restarted)
 
 
-@pytest.mark.parametrize("has_empty_disk", [False, True])
+@pytest.mark.parametrize(("has_empty_disk", "is_graceful"), [(False, False), (True, False), (True, True)])
 @pytest.mark.parametrize("restarted_index", [0, 1], ids=["leader", "follower"])
-def test_crash_of_one_of_two_voters_waits_for_the_ledger(restarted_index, has_empty_disk):
-    cluster, client, restarted = restart_member_without_ledger(2, restarted_index, has_empty_disk, cluster_version=3)
+def test_crash_of_one_of_two_voters_waits_for_the_ledger(restarted_index, has_empty_disk, is_graceful):
+    cluster, client, restarted = restart_member_without_ledger(
+        2, restarted_index, has_empty_disk, cluster_version=3, is_graceful=is_graceful
+    )
 
     assert_wait_for_ledger(cluster, client, restarted)
 

@@ -546,7 +546,9 @@ class Replica:
         ):
             self._recovery.catch_up_index = message.catch_up_index
             # The ledger must know every boot that counts in a sealed generation.
-            if message.is_latest_term and (self.confirmation.is_confirmed or not log.configuration.sealed_position):
+            is_confirmed = self.confirmation.is_confirmed or not log.configuration.sealed_position
+            # Only the lost disk may have known that the sender is superseded, which its report must rule out.
+            if message.is_latest_term and is_confirmed and not (log.has_new_disk and log.configuration.has_vacancy()):
                 self._recovery.awaited_ids.clear()
                 self.election.voted_for = self.process_id
         if message.entries and log.get_durable_index() < self._matched_index:
